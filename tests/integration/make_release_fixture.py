@@ -15,6 +15,7 @@ from pathlib import Path
 
 from earlier_releases import RELEASE_DIRECTORY
 from local_cluster import LocalCluster, run_program, wait_until
+from pause_points import DIRECTORY_VARIABLE, JobPause
 from small_automata import write_table, write_text
 
 NODE_COUNT = 3
@@ -25,8 +26,6 @@ INPUTS = {
     "queued": ("ids", "--states", 500, "--reduction", 3),
     "uploading": ("ids", "--states", 500, "--reduction", 2),
 }
-# From release 0.4.0 on, which completes INPUTS["running"] before the other jobs are queued.
-RUNNING_INPUT = ("layered", "--states", 40_000, "--depth", 19_000, "--symbols", 2, "--reduction", 2)
 SMALL_INPUT = ("random", "--states", 400, "--symbols", 4)
 SMALL_PART_COUNT = 4
 FURTHER_STATES = {"named": "complete", "members": "complete", "reused": "complete", "cancelled": "cancelled",
@@ -77,11 +76,12 @@ def create_jobs(cluster: LocalCluster, input_directory: Path) -> None:
     cluster.run("submit", "complete", input_directory / "complete", "--workers", NODE_COUNT, "--wait")
     (input_directory / "download.sha256").write_text(hash_download(cluster, "complete"))
     cluster.run("upload", "uploading", input_directory / "uploading/0.dfa.zst")
+    pause = JobPause("running", phase="rounds", min_round=1, is_save=True)
     cluster.run("submit", "running", input_directory / "running", "--workers", NODE_COUNT, "--jumps", "off")
     cluster.run("submit", "queued", input_directory / "queued")
     cluster.run("submit", "cancelled", input_directory / "queued")
     cluster.run("cancel", "cancelled")
-    wait_until(lambda: cluster.run_json("status", "running")["committed_round"] > 0)
+    pause.wait_until_reached(cluster)
     cluster.run("delete", "deleted")  # Its fragments are still on the disks when the nodes are killed.
     states = {job["name"]: job["state"] for job in cluster.run_json("jobs")}
     assert states == {name: name for name in INPUTS} | FURTHER_STATES, states
@@ -90,7 +90,7 @@ def create_jobs(cluster: LocalCluster, input_directory: Path) -> None:
 def record_cluster(directory: Path) -> None:
     cluster = LocalCluster(directory / "cluster", NODE_COUNT)
     digests = {}
-    for name, arguments in (INPUTS | {"running": RUNNING_INPUT}).items():
+    for name, arguments in INPUTS.items():
         parts = directory / name
         parts.mkdir()
         for index in range(2):
@@ -118,4 +118,5 @@ def record_cluster(directory: Path) -> None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary_directory:
         os.chdir(temporary_directory)  # A client writes JOB.syms there.
+        os.environ[DIRECTORY_VARIABLE] = temporary_directory
         record_cluster(Path(temporary_directory))

@@ -6,6 +6,7 @@ import struct
 
 import pytest
 from local_cluster import wait_until
+from pause_points import JobPause
 from test_recovery import wait_for_status
 from xxhash import xxh3_64_intdigest
 
@@ -94,13 +95,11 @@ def raise_slice_table_version(content):
 
 
 @pytest.mark.parametrize("raise_version", [raise_pack_version, raise_slice_table_version])
-def test_checkpoint_of_a_newer_release_stalls_its_job(start_cluster, tmp_path, raise_version):
+def test_checkpoint_of_a_newer_release_stalls_its_job(start_cluster, small_input, raise_version):
     cluster = start_cluster(1)
-    input_file = tmp_path / "chain.dfa"  # It has too many rounds to end during the test.
-    cluster.run("generate", "fibonacci", "--states", 3_000_000, "--symbols", 1, "--reduction", 1,
-                "-o", input_file)
-    cluster.run("submit", "job", input_file, "--jumps", "off")
-    wait_for_status(cluster, "job", lambda status: status["committed_round"] > 0)
+    pause = JobPause("job", phase="rounds", min_round=1, is_save=True)
+    cluster.run("submit", "job", small_input)
+    pause.wait_until_reached(cluster)
     cluster.stop_nodes()
     contents = {path: path.read_bytes() for path in cluster.directory.glob("*/data/fragments/*-4-?.pack")}
     for path, content in contents.items():
@@ -113,6 +112,7 @@ def test_checkpoint_of_a_newer_release_stalls_its_job(start_cluster, tmp_path, r
     for path, content in contents.items():
         assert path.read_bytes() == raise_version(content)
         path.write_bytes(content)
+    pause.release_job()
     cluster.start_nodes()
-    resumed = wait_for_status(cluster, "job", lambda job: job["committed_round"] > stalled["committed_round"])
-    assert resumed["attempt"] == 1
+    resumed = cluster.run_json("wait", "job")
+    assert resumed["attempt"] == 1 and resumed["committed_round"] > stalled["committed_round"]

@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing
 from urllib.parse import urlencode
 
 from local_cluster import wait_until
+from pause_points import JobPause
 from test_input_marks import post_json
 from test_recovery import restart_with_setting, wait_for_status
 from test_upload_lifecycle import (PART, SHAPE, STATE_COUNT, STORAGE_TIMEOUT_SECONDS, encode_segment,
@@ -15,16 +16,12 @@ TRANSFER_THREAD_COUNT = 16
 FIRST_RETRY_SECONDS = 2  # Of a job that an error has stalled.
 
 
-def submit_long_job(cluster, name):
-    path = cluster.directory / "deep.dfa"
+def test_jobs_that_lack_memory_are_stalled_in_each_outage(start_small_cluster, tmp_path):
+    cluster, path = start_small_cluster(5, 128), tmp_path / "input.dfa"
     cluster.run("generate", "layered", "--states", 1_500_000, "--symbols", 4, "--depth", 400_000, "-o", path)
-    cluster.run("submit", name, path, "--jumps", "off", "--workers", cluster.node_count)
-
-
-def test_jobs_that_lack_memory_are_stalled_in_each_outage(start_small_cluster):
-    cluster = start_small_cluster(5, 128)
     for name in ("first", "second"):
-        submit_long_job(cluster, name)
+        JobPause(name, phase="rounds")
+        cluster.run("submit", name, path, "--jumps", "off", "--workers", cluster.node_count)
 
     def get_states():
         return sorted(cluster.run_json("status", name)["state"] for name in ("first", "second"))
@@ -38,12 +35,14 @@ def test_jobs_that_lack_memory_are_stalled_in_each_outage(start_small_cluster):
 
 def test_job_with_a_lost_input_is_not_retried(start_cluster, small_input):
     cluster = start_cluster(1)
-    submit_long_job(cluster, "lost")
-    erase_fragments(cluster)
+    with JobPause("lost"):
+        cluster.run("submit", "lost", small_input)
+        erase_fragments(cluster)
     before = wait_for_status(cluster, "lost",
                              lambda status: (status["state"], status["data_status"]) == ("stalled", "lost"))
     cluster.run("submit", "intact", small_input, "--wait")
     time.sleep(2 * FIRST_RETRY_SECONDS)
+    cluster.run("submit", "later", small_input, "--wait")  # A retry that is due would precede it.
     after = cluster.run_json("status", "lost")
     assert (after["state"], after["recoveries"]) == ("stalled", before["recoveries"])
 

@@ -5,6 +5,7 @@ import time
 
 from browser import open_page
 from local_cluster import wait_until
+from pause_points import JobPause
 
 
 def test_page_shows_jobs_and_nodes(cluster, complete_job, tmp_path):
@@ -111,11 +112,10 @@ def test_page_allows_no_inline_script_and_reflects_no_query(cluster):
     assert response.status == 200 and b"reflected" not in response.body
 
 
-def test_time_left_refers_to_a_similar_job_that_was_deleted(start_cluster, tmp_path):
-    cluster, path = start_cluster(1), tmp_path / "input.dfa"
-    cluster.run("generate", "random", "--states", 1_000_000, "--symbols", 2, "-o", path)
-    cluster.run("submit", "yesterday", path, "--wait")
+def test_time_left_refers_to_a_similar_job_that_was_deleted(start_cluster, small_input):
+    cluster = start_cluster(1)
+    cluster.run("submit", "yesterday", small_input, "--wait")
     cluster.run("delete", "yesterday")
-    cluster.run("generate", "layered", "--states", 1_000_000, "--symbols", 2, "--depth", 500_000, "-o", path)
-    cluster.run("submit", "today", path, "--jumps", "off")
+    JobPause("today", phase="rounds")
+    cluster.run("submit", "today", small_input)
     wait_until(lambda: b"job yesterday" in cluster.send_request("GET", "/").body)
