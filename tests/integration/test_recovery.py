@@ -5,9 +5,11 @@ import json
 import re
 import shutil
 import signal
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from local_cluster import wait_until
+from pause_points import JobPause
 
 RESULT_FIELDS = ("digest", "numbering_digest", "minimal_state_count", "round")
 SCRATCH_RETENTION = 1  # In the names of the files that hold checkpoints and logs.
@@ -15,9 +17,8 @@ SCRATCH_RETENTION = 1  # In the names of the files that hold checkpoints and log
 
 @pytest.fixture(scope="module")
 def deep_input(dfamin, tmp_path_factory):
-    """Its many short rounds take several commit intervals on any machine."""
     path = tmp_path_factory.mktemp("input") / "deep.dfa"
-    dfamin.run("generate", "layered", "--states", 200_000, "--symbols", 8, "--depth", 20_000, "-o", path)
+    dfamin.run("generate", "layered", "--states", 200_000, "--symbols", 8, "--depth", 2000, "-o", path)
     return path
 
 
@@ -35,6 +36,14 @@ def start_deep_job(cluster, deep_input):
     """Returns the status once a round is committed."""
     cluster.run("submit", "deep", deep_input, "--workers", cluster.node_count)
     return wait_for_status(cluster, "deep", lambda status: status["committed_round"] > 0)
+
+
+@contextmanager
+def hold_deep_job(cluster, deep_input, expected_result):
+    """Yields the status of a job that has committed half of its rounds, and is held there."""
+    with JobPause("deep", phase="rounds", min_round=expected_result["round"] // 2, is_save=True) as pause:
+        cluster.run("submit", "deep", deep_input, "--workers", cluster.node_count)
+        yield pause.wait_until_reached(cluster)
 
 
 def assert_recovers(cluster, status_before_fault, expected_result):
@@ -65,9 +74,9 @@ def get_stored_bytes(cluster):
 @pytest.mark.parametrize("role", ["worker", "committer", "coordinator"])
 def test_job_resumes_after_a_node_is_killed(start_cluster, deep_input, expected_result, role):
     cluster = start_cluster(3)
-    status = start_deep_job(cluster, deep_input)
-    node_id = choose_node(cluster, status, role)
-    cluster.signal_node(node_id, signal.SIGKILL)
+    with hold_deep_job(cluster, deep_input, expected_result) as status:
+        node_id = choose_node(cluster, status, role)
+        cluster.signal_node(node_id, signal.SIGKILL)
     status = assert_recovers(cluster, status, expected_result)
     assert node_id not in status["workers"] and node_id in status["excluded_nodes"]
     assert status["phase_seconds"]["outage"] > 0
@@ -84,35 +93,34 @@ def test_killed_coordinators_are_replaced_within_their_leases(start_cluster, dee
     cluster = start_cluster(3)
     restart_with_setting(cluster, "failure_timeout_seconds", 3600)
     for _ in range(cluster.node_count + 1):  # Some node has to depose a second coordinator.
-        status = start_deep_job(cluster, deep_input)
-        cluster.signal_node(choose_node(cluster, status, "coordinator"), signal.SIGKILL)
+        with hold_deep_job(cluster, deep_input, expected_result) as status:
+            cluster.signal_node(choose_node(cluster, status, "coordinator"), signal.SIGKILL)
         assert_recovers(cluster, status, expected_result)
         cluster.run("delete", "deep")
         cluster.start_nodes()
 
 
-def test_coordinator_that_resigns_leaves_the_running_epoch(start_cluster, tmp_path):
+def test_coordinator_that_resigns_leaves_the_running_epoch(start_cluster, small_input):
     cluster = start_cluster(3)
     restart_with_setting(cluster, "failure_timeout_seconds", 3600)
-    path = tmp_path / "deep.dfa"
-    cluster.run("generate", "fibonacci", "--states", 1_000_000, "--symbols", 1, "--reduction", 1, "-o", path)
-    cluster.run("submit", "deep", path, "--workers", 3, "--jumps", "off")
+    pause = JobPause("job", phase="rounds")
+    cluster.run("submit", "job", small_input, "--workers", 3)
     coordinator = cluster.run_json("cluster", "status")["coordinator"]
     peers = sorted({0, 1, 2} - {coordinator})
-    wait_for_status(cluster, "deep", lambda status: status["workers"])
+    pause.wait_until_reached(cluster)
     log = cluster.directory / f"node-{coordinator}/node.log"
     with cluster.pause_node(peers[0]), cluster.pause_node(peers[1]):  # Their etcd members keep running.
         wait_until(lambda: "event=coordinator_resigned" in log.read_text())
-        status = json.loads(cluster.send_request("GET", "/v1/jobs/deep", node_id=coordinator).body)
+        status = json.loads(cluster.send_request("GET", "/v1/jobs/job", node_id=coordinator).body)
     assert sorted(status["workers"]) == peers
     assert "most nodes did not answer the coordinator" in status["recoveries"][-1]["cause"]
 
 
 def test_job_resumes_after_all_nodes_are_killed(start_cluster, deep_input, expected_result):
     cluster = start_cluster(3)
-    status = start_deep_job(cluster, deep_input)
-    for node_id in range(cluster.node_count):
-        cluster.signal_node(node_id, signal.SIGKILL)
+    with hold_deep_job(cluster, deep_input, expected_result) as status:
+        for node_id in range(cluster.node_count):
+            cluster.signal_node(node_id, signal.SIGKILL)
     cluster.start_nodes()
     assert_recovers(cluster, status, expected_result)
 
@@ -120,9 +128,10 @@ def test_job_resumes_after_all_nodes_are_killed(start_cluster, deep_input, expec
 @pytest.mark.parametrize("role", ["committer", "coordinator"])
 def test_replaced_node_changes_nothing_when_it_wakes(start_cluster, deep_input, expected_result, role):
     cluster = start_cluster(3)
-    status = start_deep_job(cluster, deep_input)
-    node_id = choose_node(cluster, status, role)
-    with cluster.pause_node(node_id):
+    with ExitStack() as stack:
+        with hold_deep_job(cluster, deep_input, expected_result) as status:
+            node_id = choose_node(cluster, status, role)
+            stack.enter_context(cluster.pause_node(node_id))
         final_status = assert_recovers(cluster, status, expected_result)
     wait_until(lambda: cluster.run_json("cluster", "status")["nodes"][node_id]["healthy"])
     assert cluster.run_json("status", "deep") == final_status
@@ -130,8 +139,8 @@ def test_replaced_node_changes_nothing_when_it_wakes(start_cluster, deep_input, 
 
 def test_job_recomputes_a_lost_checkpoint(start_cluster, deep_input, expected_result):
     cluster = start_cluster(3)
-    start_deep_job(cluster, deep_input)
-    cluster.stop_nodes()
+    with hold_deep_job(cluster, deep_input, expected_result):
+        cluster.stop_nodes()
     for path in cluster.directory.glob(f"node-*/data/fragments/*-{SCRATCH_RETENTION}-*.pack"):
         path.unlink()
     cluster.start_nodes()
@@ -165,7 +174,8 @@ def test_storage_settings_take_effect(start_cluster, small_input):
 
     restart_with_setting(cluster, "disk_reserve_mib", 2**31)
     wait_until(lambda: all(node.get("disk_full") for node in cluster.run_json("cluster", "status")["nodes"]))
-    assert "does not fit" in cluster.run("submit", "small", exit_code=1).stderr
+    digest_option = cluster.make_digest_option(small_input)
+    assert "does not fit" in cluster.run("submit", "small", *digest_option, exit_code=1).stderr
 
 
 def test_cluster_status_reports_a_loss_beyond_the_tolerance(start_cluster, deep_input):
@@ -181,9 +191,9 @@ def test_cluster_status_reports_a_loss_beyond_the_tolerance(start_cluster, deep_
 
 def test_urgent_job_interrupts_another_which_resumes(start_cluster, deep_input, expected_result, small_input):
     cluster = start_cluster(3)
-    status = start_deep_job(cluster, deep_input)
-    assert cluster.run_json("submit", "last", small_input, "--priority", -1)["queue_position"] == 1
-    urgent_status = cluster.run_json("submit", "urgent", small_input, "--priority", 1, "--wait")
+    with hold_deep_job(cluster, deep_input, expected_result) as status:
+        assert cluster.run_json("submit", "last", small_input, "--priority", -1)["queue_position"] == 1
+        urgent_status = cluster.run_json("submit", "urgent", small_input, "--priority", 1, "--wait")
     status = assert_recovers(cluster, status, expected_result)
     assert "interrupted by job urgent" in status["recoveries"][0]["cause"]
     last_status = cluster.run_json("wait", "last")
@@ -192,8 +202,8 @@ def test_urgent_job_interrupts_another_which_resumes(start_cluster, deep_input, 
 
 def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, expected_result, small_input):
     cluster = start_cluster(3)
-    status = start_deep_job(cluster, deep_input)
-    restart_with_setting(cluster, "memory_limit_mib", 79)  # Leaves about 3 MB a node for jobs.
+    with hold_deep_job(cluster, deep_input, expected_result) as status:
+        restart_with_setting(cluster, "memory_limit_mib", 79)  # Leaves about 3 MB a node for jobs.
     assert "of memory" in wait_for_status(cluster, "deep", lambda job: job["state"] == "stalled")["reason"]
 
     assert re.search(r"needs [\d.]+ \w+ of memory and [\d.]+ \w+ of disk",
@@ -208,10 +218,10 @@ def test_stalled_job_is_queued_when_it_waits_only_for_another(start_cluster, tmp
     cluster = start_cluster(3)
 
     def submit_chain(name, state_count):
-        """The job has too many rounds to end during the test."""
         path = tmp_path / f"{name}.dfa"
         cluster.run("generate", "layered", "--states", state_count, "--symbols", 2,
                     "--depth", state_count // 2, "-o", path)
+        JobPause(name, phase="rounds")
         cluster.run("submit", name, path, "--workers", 3, "--jumps", "off")
 
     submit_chain("large", 4_000_000)
@@ -231,7 +241,7 @@ def test_ended_jobs_and_abandoned_uploads_free_their_space(start_cluster, small_
     cluster = start_cluster(1)
     for name in ("deleted", "cancelled", "abandoned"):
         cluster.run("upload", name, small_input)
-    cluster.run("submit", "deleted", "--wait")
+    cluster.run("submit", "deleted", *cluster.make_digest_option(small_input), "--wait")
     cluster.run("delete", "deleted")
     cluster.run("cancel", "cancelled")
     assert get_stored_bytes(cluster) > 0
