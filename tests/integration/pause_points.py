@@ -1,5 +1,6 @@
 """Holds a job at a chosen point, so that no test races it. See "Pause points" in docs/testing.md."""
 
+import itertools
 import json
 import os
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Any
 from local_cluster import CommandRunner, wait_until
 
 DIRECTORY_VARIABLE = "DFAMIN_TEST_PAUSE_DIRECTORY"  # tests/conftest.py sets it for all nodes of a process.
+CONDITION_NUMBERS = itertools.count()
 
 
 class JobPause:
@@ -27,8 +29,9 @@ class JobPause:
         self.release_job()
 
     def move_to(self, phase: str = "", min_round: int = 0, step: str = "", is_save: bool = False) -> None:
-        """Replaces the condition. Without arguments, the job pauses as soon as it runs."""
-        self._condition = {"phase": phase, "round": min_round, "step": step, "is_save": is_save}
+        """A paused job continues to the next point that meets this condition. The default is any point."""
+        self._condition = {"phase": phase, "round": min_round, "step": step, "is_save": is_save,
+                           "number": next(CONDITION_NUMBERS)}
         temporary_file = self._file.with_suffix(".new")
         temporary_file.write_text(json.dumps(self._condition))
         temporary_file.replace(self._file)
@@ -38,11 +41,10 @@ class JobPause:
         def get_paused_status() -> Any:
             status = cluster.run_json("status", self._name)
             assert status["state"] not in ("complete", "failed"), f"no pause at {self._condition}: {status}"
-            marker = json.loads(self._marker.read_text()) if self._marker.exists() else {}
-            if marker.get("condition") != self._condition or status["state"] != "running":
+            position = json.loads(self._marker.read_text()) if self._marker.exists() else {}
+            if position.get("number") != self._condition["number"] or status["state"] != "running":
                 return None
-            position = marker["position"]
-            if position["is_save"]:
+            if self._condition["is_save"]:
                 return status["committed_round"] >= position["round"] and status
             return status["phase"] == position["phase"] and status["round"] >= position["round"] and status
 

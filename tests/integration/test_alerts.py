@@ -5,6 +5,7 @@ import re
 import pytest
 import yaml
 from local_cluster import PROJECT_DIRECTORY, run_program, wait_until
+from pause_points import JobPause
 
 RULES_FILE = PROJECT_DIRECTORY / "examples/alerts.yml"
 # Samples at intervals of one minute, for 30 hours.
@@ -51,20 +52,21 @@ def test_each_fault_fires_only_its_alert(alert, series, tmp_path):
     run_program("promtool", "test", "rules", test_file)
 
 
-def test_cluster_exports_the_metrics_of_the_rules(start_cluster, small_input, tmp_path):
+def test_cluster_exports_the_metrics_of_the_rules(start_cluster, small_input):
     cluster = start_cluster(1)
     assert cluster.read_metrics()["dfamin_last_success_timestamp_seconds"] == 0
     finished_at = cluster.run_json("submit", "first", small_input, "--wait")["finished_at"]
-    cluster.run("generate", "layered", "--states", 1_000_000, "--depth", 500_000, "-o", tmp_path / "deep.dfa")
     cluster.run("delete", "first")
-    submitted_at = cluster.run_json("submit", "deep", tmp_path / "deep.dfa", "--jumps", "off")["submitted_at"]
+    pause = JobPause("second")
+    submitted_at = cluster.run_json("submit", "second", small_input)["submitted_at"]
 
-    progress_name = 'dfamin_job_last_progress_timestamp_seconds{name="deep"}'
+    progress_name = 'dfamin_job_last_progress_timestamp_seconds{name="second"}'
     progress_time = wait_until(lambda: cluster.read_metrics().get(progress_name))
     assert progress_time >= submitted_at
+    pause.move_to(min_round=1, is_save=True)
     wait_until(lambda: cluster.read_metrics()[progress_name] > progress_time)
     metrics = cluster.read_metrics()
     assert metrics["dfamin_last_success_timestamp_seconds"] == finished_at
-    assert metrics['dfamin_job_age_seconds{name="deep"}'] > 0
+    assert metrics['dfamin_job_age_seconds{name="second"}'] > 0
     assert set(re.findall(r"dfamin_\w+", RULES_FILE.read_text())) <= {name.split("{")[0] for name in metrics}
     run_program("promtool", "check", "metrics", input=cluster.send_request("GET", "/metrics").body.decode())

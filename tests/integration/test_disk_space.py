@@ -11,6 +11,7 @@ from contextlib import ExitStack
 import pytest
 from local_cluster import wait_until
 from machine_cluster import MachineCluster
+from pause_points import JobPause
 from small_automata import HEADER
 from small_disks import RESERVE_MIB, fill_disk, mount_small_disks, set_node_option
 from test_recovery import wait_for_status
@@ -80,12 +81,12 @@ def write_scattered_groups(path, state_count=1 << 22, symbol_count=24, group_siz
 
 
 def submit_behind_blocker(cluster, input_file):
-    """Leaves the accepted `job` in the queue until `blocker`, which has very many rounds, is cancelled."""
+    """Leaves the accepted `job` in the queue until `blocker` is cancelled."""
     blocker_input = cluster.root / "blocker.dfa"
-    cluster.run("generate", "fibonacci", "--states", 200_000, "--symbols", 1, "--reduction", 1,
-                "-o", blocker_input)
+    cluster.run("generate", "random", "--states", 1000, "-o", blocker_input)
     cluster.run("upload", "job", input_file)
-    cluster.run("submit", "blocker", blocker_input, "--jumps", "off", "--workers", cluster.node_count)
+    JobPause("blocker")
+    cluster.run("submit", "blocker", blocker_input, "--workers", cluster.node_count)
     cluster.run("submit", "job", "--workers", cluster.node_count, *cluster.make_digest_option(input_file))
 
 
@@ -132,8 +133,9 @@ def test_node_whose_disk_was_full_replaces_a_slow_worker(tmp_path):
         substitute = cluster.get_status()["coordinator"]
         filler = fill_disk(disks[substitute])
         wait_until(lambda: any(node.get("disk_full") for node in cluster.get_status().get("nodes", [])))
+        pause = JobPause("job", min_round=1, is_save=True)
         cluster.run("submit", "job", "--jumps", "off", *cluster.make_digest_option(input_file))
-        workers = wait_for_status(cluster, "job", lambda status: status["committed_round"] > 0)["workers"]
+        workers = pause.wait_until_reached(cluster)["workers"]
         assert len(workers) == 2 and substitute not in workers
         filler.unlink()
 
@@ -166,39 +168,35 @@ def test_failed_writes_are_freed(start_on_estimated_disks, random_input, expecte
 def test_long_search_frees_its_saves_and_checkpoints_and_resumes(start_on_estimated_disks, tmp_path):
     input_file = write_shuffled_layers(tmp_path / "layers.dfa", 600_000)
     cluster, disks = start_on_estimated_disks(3, input_file)
+    pause = JobPause("job", phase="reachability", is_save=True)
     job_id = cluster.run_json("submit", "job", input_file, "--workers", 3)["job_id"]
 
     def list_save_numbers():
-        # Saves follow the clock, so the pauses keep the search from ending early on a fast machine.
-        for signal_number, seconds in ((signal.SIGSTOP, 0.2), (signal.SIGCONT, 0)):
-            for process in cluster.processes.values():
-                process.send_signal(signal_number)
-            time.sleep(seconds)
         return {int(path.stem.split("-")[3]) for path in disks[0].glob(f"{job_id}-{SAVE}-*.pack")}
 
+    def run_to_next_save():
+        pause.move_to(phase="reachability", is_save=True)
+        pause.wait_until_reached(cluster)
+        return list_save_numbers()
+
     def wait_for_replacement_of_saves():
-        latest_number = max(wait_until(list_save_numbers))
+        latest_number = max(list_save_numbers())
+        wait_until(lambda: max(run_to_next_save()) > latest_number)
         wait_until(lambda: min(list_save_numbers(), default=0) > latest_number)
 
-    def restart_on_all_workers():
-        # A node that registers late is no worker, and two workers end the search before its fifth save.
-        recovery_count = cluster.run_json("status", "job")["recovery_count"]
-        cluster.stop_processes(range(3))
-        cluster.start_processes(range(3))
-        status = wait_for_status(
-            cluster, "job", lambda status: status["recovery_count"] > recovery_count and status["workers"])
-        return len(status["workers"]) == 3
-
-    checkpoint_packs = wait_until(
-        lambda: list_save_numbers() and list(disks[0].glob(f"{job_id}-{CHECKPOINT}-*.pack")))
-    wait_until(restart_on_all_workers)
+    wait_until(run_to_next_save)
+    wait_for_replacement_of_saves()  # So a committed checkpoint names a save.
+    checkpoint_packs = list(disks[0].glob(f"{job_id}-{CHECKPOINT}-*.pack"))
+    cluster.stop_processes(range(3))
+    cluster.start_all()
     for _ in range(4):  # The first replaces the saves from before the restart.
         wait_for_replacement_of_saves()
     wait_until(lambda: not all(path.exists() for path in checkpoint_packs))
     status = cluster.run_json("status", "job")
     assert (status["state"], status["attempt"]) == ("running", 1)
     assert not [entry for entry in status["recoveries"] if "segment" in entry["cause"]]
-    cluster.start_all()
+    pause.release_job()
+    assert cluster.run_json("wait", "job")["attempt"] == 1
 
 
 def test_lost_job_reserves_no_space(start_on_estimated_disks, random_input, tmp_path):

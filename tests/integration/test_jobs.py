@@ -6,17 +6,10 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import TIMEOUT_SECONDS, wait_until
+from local_cluster import TIMEOUT_SECONDS
+from pause_points import JobPause
 
 RESULT_FIELDS = ["digest", "numbering_digest", "minimal_state_count", "state_count", "round"]
-
-
-@pytest.fixture(scope="module")
-def submit_long_job(dfamin, tmp_path_factory):
-    """Submits a job of a million distributed rounds, which outlasts any test."""
-    path = tmp_path_factory.mktemp("input") / "deep.dfa"
-    dfamin.run("generate", "counter", "--states", 1_000_010, "--depth", 1_000_000, "--symbols", 4, "-o", path)
-    return lambda cluster, name: cluster.run_json("submit", name, path, "--jumps", "off", "--workers", 3)
 
 
 @pytest.mark.parametrize("node_count", [1, 3, 7])
@@ -42,12 +35,13 @@ def test_repeated_submit_returns_the_same_job(cluster, complete_job, small_input
     assert cluster.run_json("cancel", name) == complete_job
 
 
-def test_queued_job_runs_after_cancel_and_delete(start_cluster, submit_long_job, small_input, tmp_path):
+def test_queued_job_runs_after_cancel_and_delete(start_cluster, small_input, tmp_path):
     cluster = start_cluster(3)
-    submit_long_job(cluster, "first")
-    submit_long_job(cluster, "second")
-    cluster.run("submit", "third", small_input, "--workers", 3)
-    wait_until(lambda: cluster.run_json("status", "first")["state"] == "running")
+    pause = JobPause("first", phase="rounds")
+    JobPause("second")
+    for name in ("first", "second", "third"):
+        cluster.run("submit", name, small_input, "--workers", 3)
+    pause.wait_until_reached(cluster)
     assert [job["state"] for job in cluster.run_json("jobs")] == ["running", "queued", "queued"]
     assert cluster.run_json("wait", "third", "--timeout", 0.2, exit_code=1)["state"] == "queued"
     assert "expected complete" in cluster.run("download", "first", "-o", tmp_path / "out", exit_code=1).stderr

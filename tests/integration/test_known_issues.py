@@ -7,7 +7,7 @@ import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from local_cluster import TIMEOUT_SECONDS, wait_until
 from small_automata import write_text
-from test_recovery import SCRATCH_RETENTION, start_deep_job
+from test_recovery import SCRATCH_RETENTION, hold_deep_job
 from test_upgrade import restore_cluster
 
 
@@ -39,14 +39,14 @@ def test_eleven_nodes_outlast_the_loss_of_five_voters(start_cluster):
 
 def test_job_keeps_its_rounds_after_a_lost_checkpoint(start_cluster, tmp_path):
     cluster, path = start_cluster(3), tmp_path / "deep.dfa"
-    cluster.run("generate", "layered", "--states", 200_000, "--symbols", 8, "--depth", 20_000, "-o", path)
-    committed_round = start_deep_job(cluster, path)["committed_round"]
-    cluster.stop_nodes()
+    cluster.run("generate", "layered", "--states", 200_000, "--symbols", 8, "--depth", 2000, "-o", path)
+    with hold_deep_job(cluster, path, cluster.run_json("minimize", path, "-o", tmp_path / "out.dfa")) as held:
+        cluster.stop_nodes()
     for pack in cluster.directory.glob(f"node-*/data/fragments/*-{SCRATCH_RETENTION}-*.pack"):
         pack.unlink()
     cluster.start_nodes()
     recovery = cluster.run_json("wait", "deep")["recoveries"][-1]
-    require_promise(recovery["resumed_from_round"] >= committed_round, recovery)
+    require_promise(recovery["resumed_from_round"] >= held["committed_round"], recovery)
 
 
 def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, tmp_path):
@@ -70,12 +70,12 @@ def test_named_copy_outlasts_its_unnamed_source(dfamin, tmp_path):
 
 
 @pytest.mark.skipif(not find_release_binary("0.3.0"), reason=MISSING_BINARY_MESSAGE)
-@pytest.mark.parametrize("text", ["0 1 a\n1 2 b\n2\n", "0 1 b\n1 2 a\n2\n"], ids=["equal", "other_rows"])
-def test_digest_confirms_a_named_job_that_refused_an_old_client(cluster, job_name, tmp_path, text):
+def test_digest_confirms_a_named_job_that_refused_an_old_client(cluster, job_name, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
     path = write_text(tmp_path / "input.att", "0 1 a\n1 2 b\n2\n")
     cluster.run("submit", job_name, path, "--wait")
-    subprocess.run([find_release_binary("0.3.0"), "upload", job_name, write_text(tmp_path / "old.att", text)],
-                   env=cluster.environment, cwd=tmp_path, timeout=TIMEOUT_SECONDS)
+    subprocess.run([find_release_binary("0.3.0"), "upload", job_name, path],
+                   env=cluster.environment, timeout=TIMEOUT_SECONDS)
     process = cluster.run("wait", job_name, *cluster.make_digest_option(path), exit_code=None)
     require_promise(process.returncode == 0, process.stderr)
 

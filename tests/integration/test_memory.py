@@ -5,10 +5,10 @@ import random
 import re
 import resource
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 from local_cluster import read_process_bytes, wait_until
+from pause_points import JobPause
 from small_automata import write_table
 
 MEBIBYTE = 1 << 20
@@ -189,16 +189,12 @@ def test_damage_to_an_index_on_disk_costs_only_time(start_small_cluster, large_i
     path, expected_digests = large_index_input
     cluster = start_small_cluster(1, SPILLING_LIMIT_MIB)
     scratch_directory = cluster.directory / "node-0/data/scratch"
-    cluster.run("submit", "job", path)
-
-    def truncate_index_until_noticed():
-        """The node may still be writing the file, and need not read the pages that it wrote first."""
+    with JobPause("job", phase="rounds", min_round=20) as pause:
+        cluster.run("submit", "job", path)
+        pause.wait_until_reached(cluster)
         for file in scratch_directory.glob("index.*"):
-            with suppress(FileNotFoundError):
-                os.truncate(file, 0)
-        return re.search(r"scratch/index\S* is damaged", str(cluster.run_json("status", "job")["recoveries"]))
-
-    wait_until(truncate_index_until_noticed)
+            os.truncate(file, 0)
+    assert re.search(r"scratch/index\S* is damaged", str(cluster.run_json("wait", "job")["recoveries"]))
     assert get_digests(cluster.run_json("wait", "job")) == expected_digests
     assert read_process_bytes(cluster.get_process_id(0), "VmHWM") <= SPILLING_LIMIT_MIB * MEBIBYTE
     wait_until(lambda: not any(scratch_directory.iterdir()))

@@ -1,7 +1,6 @@
 """A job keeps its committed rounds and its result when processes are killed or paused."""
 
 import html
-import json
 import re
 import shutil
 import signal
@@ -30,12 +29,6 @@ def expected_result(dfamin, deep_input):
 
 def wait_for_status(cluster, name, condition):
     return wait_until(lambda: condition(status := cluster.run_json("status", name)) and status)
-
-
-def start_deep_job(cluster, deep_input):
-    """Returns the status once a round is committed."""
-    cluster.run("submit", "deep", deep_input, "--workers", cluster.node_count)
-    return wait_for_status(cluster, "deep", lambda status: status["committed_round"] > 0)
 
 
 @contextmanager
@@ -108,12 +101,19 @@ def test_coordinator_that_resigns_leaves_the_running_epoch(start_cluster, small_
     coordinator = cluster.run_json("cluster", "status")["coordinator"]
     peers = sorted({0, 1, 2} - {coordinator})
     pause.wait_until_reached(cluster)
-    log = cluster.directory / f"node-{coordinator}/node.log"
-    with cluster.pause_node(peers[0]), cluster.pause_node(peers[1]):  # Their etcd members keep running.
-        wait_until(lambda: "event=coordinator_resigned" in log.read_text())
-        status = json.loads(cluster.send_request("GET", "/v1/jobs/job", node_id=coordinator).body)
-    assert sorted(status["workers"]) == peers
-    assert "most nodes did not answer the coordinator" in status["recoveries"][-1]["cause"]
+
+    def read_log(node_id):
+        return (cluster.directory / f"node-{node_id}/node.log").read_text()
+
+    # Their etcd members keep running, but no status is published without them.
+    with cluster.pause_node(peers[0]), cluster.pause_node(peers[1]):
+        wait_until(lambda: "event=coordinator_resigned" in read_log(coordinator))
+        epoch, worker_count = re.findall(r"job_scheduled .* epoch=(\d+) worker_count=(\d+)",
+                                         read_log(coordinator))[-1]
+    assert int(worker_count) == len(peers)
+    wait_until(lambda: all(f"epoch_joined job=job epoch={epoch} " in read_log(peer) for peer in peers))
+    [recovery, *_] = cluster.run_json("status", "job")["recoveries"]
+    assert "most nodes did not answer the coordinator" in recovery["cause"]
 
 
 def test_job_resumes_after_all_nodes_are_killed(start_cluster, deep_input, expected_result):

@@ -11,6 +11,7 @@ from urllib.parse import urlencode
 
 import pytest
 from local_cluster import run_program, wait_until
+from pause_points import JobPause
 from test_input_marks import post_json
 from test_recovery import restart_with_setting
 from test_transfer import encode_table, write_parts
@@ -86,24 +87,22 @@ def test_complete_job_hashes_a_late_segment_without_storing_it(cluster, job_name
     assert send_segment(cluster, job_name, job_id, 0, [1, 0])[1] == {**early_receipt, "token": ""}
 
 
-def test_lost_input_is_neither_accepted_nor_awaited_nor_resumed(start_cluster, small_input, tmp_path):
+def test_lost_input_is_neither_accepted_nor_awaited_nor_resumed(start_cluster, small_input):
     cluster = start_cluster(1)
-    deep_input = tmp_path / "deep.dfa"
-    cluster.run("generate", "counter", "--states", 1_000_000, "--symbols", 2, "-o", deep_input)
-    deep_digest, small_digest = map(cluster.make_digest_option, (deep_input, small_input))
+    small_digest = cluster.make_digest_option(small_input)
     cluster.run("upload", "uploaded", small_input)
     send_segment(cluster, "partial", post_json(cluster, "partial", "uploads", PART)["job_id"], 0, [1, 0])
     wait_until(lambda: cluster.run_json("status", "partial")["uploaded_state_count"])
     assert post_json(cluster, "partial", "uploads", PART)["receipts"]
-    names = [f"accepted-{index}" for index in range(4)]  # The last one still waits when the node stops.
-    for command in (["upload", deep_input], ["submit", "--jumps", "off", *deep_digest]):
+    names = [f"accepted-{index}" for index in range(4)]
+    with JobPause(names[0]):
         for name in names:
-            cluster.run(command[0], name, *command[1:])
-    erase_fragments(cluster)
+            cluster.run("submit", name, small_input)
+        erase_fragments(cluster)
 
     for command in (["submit", "uploaded", *small_digest], ["submit", "uploaded", small_input],
-                    ["wait", names[-1]], ["submit", names[-1], *deep_digest],
-                    ["upload", names[-1], deep_input]):
+                    ["wait", names[-1]], ["submit", names[-1], *small_digest],
+                    ["upload", names[-1], small_input]):
         assert "input is lost" in cluster.run(*command, exit_code=1).stderr
     assert cluster.run_json("status", "uploaded")["state"] == "uploading"
     assert not post_json(cluster, "partial", "uploads", PART)["receipts"]
@@ -167,17 +166,15 @@ def test_revision_rises_when_a_part_is_finished(cluster, job_name, tmp_path):
     assert status["finished_state_count"] == 2 and status["revision"] > revision
 
 
-def test_concurrent_submissions_have_distinct_queue_positions(start_cluster, small_input, tmp_path):
+def test_concurrent_submissions_have_distinct_queue_positions(start_cluster, small_input):
     cluster = start_cluster(3)
-    # It takes a round for each state, so its job outlasts the test.
-    cluster.run("generate", "fibonacci", "--states", 1_000_000, "--symbols", 1, "--reduction", 1,
-                "-o", tmp_path / "deep.dfa")
     names = [f"job-{index}" for index in range(8)]
     for name in names:
         cluster.run("upload", name, small_input)
-    cluster.run("submit", "running", tmp_path / "deep.dfa", "--jumps", "off", "--workers", 3)
-    wait_until(lambda: cluster.run_json("status", "running")["state"] == "running")
     digest_option = cluster.make_digest_option(small_input)
+    pause = JobPause("running")
+    cluster.run("submit", "running", small_input, "--workers", 3)
+    pause.wait_until_reached(cluster)
     with ThreadPoolExecutor(len(names)) as pool:
         list(pool.map(lambda name: cluster.run("submit", name, *digest_option), names))
 

@@ -10,7 +10,7 @@
 
 namespace dfamin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PauseCondition, phase, round, step, is_save)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PauseCondition, phase, round, step, is_save, number)
 
 PausePoint::PausePoint(const std::string& job_name, std::function<bool()> is_aborted)
     : is_aborted_(std::move(is_aborted)) {
@@ -23,21 +23,19 @@ PausePoint::PausePoint(const std::string& job_name, std::function<bool()> is_abo
 void PausePoint::pause_if_reached(const Progress& progress, std::string_view step_name, bool is_save) {
   constexpr std::chrono::milliseconds kPollInterval{20};
   const std::string_view phase_name = get_phase_name(progress.phase);
-  const auto is_reached = [&](const PauseCondition& condition) {
-    return (condition.phase.empty() || condition.phase == phase_name) && progress.round >= condition.round &&
-           (condition.step.empty() || condition.step == step_name) && (is_save || !condition.is_save);
-  };
-  while (condition_ && is_reached(*condition_) && !is_aborted_()) {
-    const nlohmann::json position =
-        PauseCondition{std::string(phase_name), progress.round, std::string(step_name), is_save};
-    const nlohmann::json marker = {{"condition", *condition_}, {"position", position}};
-    spdlog::info("event=job_paused file={} position={}", condition_file_.string(), position.dump());
-    is_paused_ = true;
-    write_file_atomically(condition_file_.string() + "d", marker.dump());
-    while (read_condition() == condition_ && !is_aborted_()) std::this_thread::sleep_for(kPollInterval);
-    is_paused_ = false;
-    condition_ = read_condition();
-  }
+  if (!condition_ || condition_->is_save != is_save || progress.round < condition_->round ||
+      (!condition_->phase.empty() && condition_->phase != phase_name) ||
+      (!condition_->step.empty() && condition_->step != step_name))
+    return;
+  const nlohmann::json position = {
+      {"number", condition_->number}, {"phase", phase_name}, {"round", progress.round}, {"step", step_name}};
+  spdlog::info("event=job_paused file={} position={}", condition_file_.string(), position.dump());
+  is_paused_ = true;
+  write_file_atomically(condition_file_.string() + "d", position.dump());
+  const std::optional<PauseCondition> reached = condition_;
+  while ((condition_ = read_condition()) == reached && !is_aborted_())
+    std::this_thread::sleep_for(kPollInterval);
+  is_paused_ = false;
 }
 
 std::optional<PauseCondition> PausePoint::read_condition() const {

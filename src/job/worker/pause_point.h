@@ -13,10 +13,11 @@ namespace dfamin {
 
 /// The content of the file JOB.pause. A job pauses where all fields hold.
 struct PauseCondition {
-  std::string phase;        ///< Empty for any.
-  std::uint32_t round = 0;  ///< At least this many rounds are finished.
-  std::string step;         ///< Empty for any.
-  bool is_save = false;     ///< A checkpoint has just been handed to the committer.
+  std::string phase;         ///< Empty for any.
+  std::uint32_t round = 0;   ///< At least this many rounds are finished.
+  std::string step;          ///< Empty for any.
+  bool is_save = false;      ///< Whether `phase` and `round` are those of a checkpoint, not a report.
+  std::uint32_t number = 0;  ///< Distinguishes it from an equal condition before it.
 
   bool operator==(const PauseCondition&) const = default;
 };
@@ -32,7 +33,7 @@ class PausePoint {
   /// Whether the job should save as often as it can, so that a short job reaches the condition too.
   bool awaits_save() const { return condition_ && condition_->is_save; }
 
-  /// Blocks while the condition in the file holds for the arguments. Meanwhile JOB.paused describes them.
+  /// If the condition holds for the arguments, writes them to JOB.paused, and blocks until JOB.pause changes.
   void pause_if_reached(const Progress& progress, std::string_view step_name, bool is_save);
 
   /// Thread-safe.
