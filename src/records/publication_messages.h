@@ -47,18 +47,19 @@ struct RecordInventory {
 };
 
 enum class PublishStatus : std::uint8_t {
-  kSynced,            ///< The member has synced what applied. Only equal digests mean that it was everything.
+  kAccepted,          ///< The member has taken what applied. Only equal digests mean that it was everything.
   kHigherGeneration,  ///< It has promised or stored another generation.
   kOtherMembers,      ///< Its member list is newer than that of the comparison, or has diverged.
   kHigherRevision,    ///< It has a record above the `etcd_revision` of the comparison.
 };
 
 struct PublishReply {
-  PublishStatus status = PublishStatus::kSynced;
+  PublishStatus status = PublishStatus::kAccepted;
   Generation promise;
   std::uint64_t digest = 0;
   std::optional<RecordInventory> inventory;  ///< Unless `digest` is that of the request.
   RecordOffer offer;
+  std::string disk_error;  ///< Empty if the records with `digest` are synced.
 };
 
 }  // namespace dfamin

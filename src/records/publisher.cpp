@@ -187,7 +187,7 @@ std::optional<Publisher::Call> Publisher::make_request(NodeId node) {
   const Peer& peer = peers_[node];
   Call call{round_number_, {generation_, records_.get_digest(), published_digest_}};
   const bool is_current = peer.digest == call.request.digest;
-  if (peer.round_number == round_number_ && (is_current || peer.status != PublishStatus::kSynced))
+  if (peer.round_number == round_number_ && (is_current || peer.status != PublishStatus::kAccepted))
     return std::nullopt;
   if (is_current) return call;
   auto step =
@@ -224,7 +224,7 @@ RecordComparison Publisher::make_comparison(const std::optional<RecordInventory>
 void Publisher::handle_reply(NodeId node, std::uint64_t round_number, const PublishReply& reply) {
   Peer& peer = peers_[node];
   if (round_number < peer.round_number) return;
-  peer = {round_number, reply.status, reply.digest, reply.inventory};
+  peer = {round_number, reply.status, reply.digest, reply.inventory, reply.disk_error.empty()};
   if (needs_new_round_ || reply.status == PublishStatus::kHigherGeneration) return;
   const std::uint64_t base_digest = records_.get_digest();
   RecordChanges changes;
@@ -271,7 +271,8 @@ std::set<NodeId> Publisher::list_acknowledged_nodes() const {
   std::set<NodeId> nodes;
   const std::uint64_t digest = records_.get_digest();
   for (const auto& [node, peer] : peers_) {
-    if (peer.round_number == round_number_ && peer.status == PublishStatus::kSynced && peer.digest == digest)
+    if (peer.round_number == round_number_ && peer.status == PublishStatus::kAccepted &&
+        peer.digest == digest && peer.has_synced)
       nodes.insert(nodes.end(), node);
   }
   return nodes;
@@ -280,7 +281,7 @@ std::set<NodeId> Publisher::list_acknowledged_nodes() const {
 std::map<NodeId, PublishStatus> Publisher::list_refusals() const {
   std::map<NodeId, PublishStatus> refusals;
   for (const auto& [node, peer] : peers_) {
-    if (peer.status != PublishStatus::kSynced) refusals.emplace(node, peer.status);
+    if (peer.status != PublishStatus::kAccepted) refusals.emplace(node, peer.status);
   }
   return refusals;
 }

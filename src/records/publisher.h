@@ -71,9 +71,10 @@ class Publisher {
  private:
   struct Peer {
     std::uint64_t round_number = 0;  ///< Of the latest reply.
-    PublishStatus status = PublishStatus::kSynced;
+    PublishStatus status = PublishStatus::kAccepted;
     std::optional<std::uint64_t> digest;
     std::optional<RecordInventory> inventory;
+    bool has_synced = false;
   };
 
   void compare_all_jobs(DatabaseQuery& query);

@@ -125,7 +125,7 @@ StoreContent RecordFile::load_content() {
 void RecordFile::save_content(const StoreContent& content, const RecordChanges& changes) {
   if (!file_ || size_ >= rewrite_size_) {
     try {
-      return rewrite_file(content);
+      return rewrite_content(content);
     } catch (const std::system_error& error) {
       if (!file_) throw;
       spdlog::warn("cannot compact the records: {}", error.what());
@@ -142,7 +142,7 @@ void RecordFile::save_content(const StoreContent& content, const RecordChanges& 
   reserve_space();
 }
 
-void RecordFile::rewrite_file(const StoreContent& content) {
+void RecordFile::rewrite_content(const StoreContent& content) {
   if (std::filesystem::create_directories(path_.parent_path())) sync_directory(path_.parent_path() / "..");
   AtomicFile output(path_, kPrivateFileMode);
   std::uint64_t size = sizeof(FileHeader);

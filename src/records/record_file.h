@@ -19,9 +19,9 @@ class RecordFile : public RecordLog {
   StoreContent load_content() override;
   /// Throws std::system_error. A full disk still has room for some MiB of changes.
   void save_content(const StoreContent& content, const RecordChanges& changes) override;
+  void rewrite_content(const StoreContent& content) override;
 
  private:
-  void rewrite_file(const StoreContent& content);
   void reserve_space();
 
   const std::filesystem::path path_;

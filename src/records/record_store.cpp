@@ -1,9 +1,14 @@
 #include "records/record_store.h"
 
+#include <span>
+#include <system_error>
+
 #include "records/record_offer.h"
 
 namespace dfamin {
 namespace {
+
+constexpr std::size_t kMaxUnsavedChangeCount = 1024;
 
 bool has_ended(const JobHeader& header) { return header.stage >= RecordStage::kEnded; }
 
@@ -11,9 +16,7 @@ bool has_ended(const JobHeader& header) { return header.stage >= RecordStage::kE
 
 RecordStore::RecordStore(RecordLog& log)
     : log_(log), content_(log.load_content()), saved_state_(content_.state) {
-  for (const auto& [job_id, job] : content_.records.get_jobs()) {
-    if (has_ended(job.header)) unpublished_end_ids_.insert(job_id);
-  }
+  mark_all_ends_unpublished();
 }
 
 PublishReply RecordStore::handle_publication(const PublishRequest& request) {
@@ -21,7 +24,7 @@ PublishReply RecordStore::handle_publication(const PublishRequest& request) {
   RecordSet& records = content_.records;
   PublishReply reply{.status = PublishStatus::kHigherGeneration};
   if (!is_superseded(request.generation)) {
-    reply.status = PublishStatus::kSynced;
+    reply.status = PublishStatus::kAccepted;
     raise_promise(request.generation);
     confirm_publication(request.published_digest);
     for (const ChangeStep& step : request.steps) {
@@ -33,7 +36,11 @@ PublishReply RecordStore::handle_publication(const PublishRequest& request) {
     if (request.comparison) reply.status = merge_comparison(*request.comparison, reply.offer);
     confirm_publication(request.published_digest);
   }
-  save_changes();
+  try {
+    save_changes();
+  } catch (const std::system_error& error) {
+    reply.disk_error = error.what();
+  }
   reply.promise = content_.state.promise;
   reply.digest = records.get_digest();
   if (reply.digest != request.digest) {
@@ -55,9 +62,9 @@ RecordSet RecordStore::copy_records() const {
   return content_.records;
 }
 
-bool RecordStore::has_seen_publication() const {
+Revision RecordStore::get_published_revision() const {
   const std::lock_guard lock(mutex_);
-  return has_seen_publication_;
+  return published_revision_;
 }
 
 std::vector<JobHeader> RecordStore::list_published_ends() const {
@@ -84,15 +91,29 @@ bool RecordStore::is_superseded(const Generation& generation) const {
          (generation.counter == stored.counter && generation != stored);
 }
 
-/// First notes the ends among the unsaved changes, so that none of them counts as published by default.
-void RecordStore::confirm_publication(std::uint64_t published_digest) {
-  for (const RecordChange& change : unsaved_changes_) {
+void RecordStore::note_unpublished_ends() {
+  for (const RecordChange& change :
+       std::span(unsaved_changes_).subspan(std::exchange(noted_change_count_, unsaved_changes_.size()))) {
     const auto* job_change = std::get_if<JobChange>(&change);
     if (job_change != nullptr && has_ended(job_change->job.header))
       unpublished_end_ids_.insert(job_change->job.header.id);
+    // The ends that a fork has published are about to be undone.
+    if (std::holds_alternative<Demotion>(change)) mark_all_ends_unpublished();
   }
+}
+
+void RecordStore::mark_all_ends_unpublished() {
+  for (const auto& [job_id, job] : content_.records.get_jobs()) {
+    if (has_ended(job.header)) unpublished_end_ids_.insert(job_id);
+  }
+  ++published_end_count_;
+}
+
+void RecordStore::confirm_publication(std::uint64_t published_digest) {
+  note_unpublished_ends();
   if (content_.records.get_digest() != published_digest) return;
-  content_.state.is_complete = has_seen_publication_ = true;
+  content_.state.is_complete = true;
+  published_revision_ = content_.records.get_latest_revision();
   published_end_count_ += unpublished_end_ids_.size();
   unpublished_end_ids_.clear();
 }
@@ -119,14 +140,26 @@ PublishStatus RecordStore::merge_comparison(const RecordComparison& comparison, 
     size += estimate_size(reply_offer.jobs.emplace_back(*job));
     if (size >= kMaxOfferBytes) break;
   }
-  return PublishStatus::kSynced;
+  return PublishStatus::kAccepted;
 }
 
 void RecordStore::save_changes() {
-  if (unsaved_changes_.empty() && saved_state_ == content_.state) return;
-  log_.save_content(content_, unsaved_changes_);
-  unsaved_changes_.clear();
+  if (unsaved_changes_.empty() && !needs_rewrite_ && saved_state_ == content_.state) return;
+  try {
+    needs_rewrite_ ? log_.rewrite_content(content_) : log_.save_content(content_, unsaved_changes_);
+  } catch (const std::system_error&) {
+    needs_rewrite_ |= unsaved_changes_.size() > kMaxUnsavedChangeCount;
+    if (needs_rewrite_) discard_unsaved_changes();
+    throw;
+  }
+  discard_unsaved_changes();
+  needs_rewrite_ = false;
   saved_state_ = content_.state;
+}
+
+void RecordStore::discard_unsaved_changes() {
+  unsaved_changes_.clear();
+  noted_change_count_ = 0;
 }
 
 }  // namespace dfamin

@@ -91,6 +91,25 @@ TEST_F(AdoptionTest, OnlyAPublishedEndDeletesFragments) {
   EXPECT_THAT(list_ends(0), IsEmpty());
 }
 
+TEST_F(AdoptionTest, NodeWithAFullDiskCountsInNoMajorityButLearnsOfDeletions) {
+  add_sealed_job("job", 7);
+  ASSERT_TRUE(cluster.publish_all(*coordinator));
+  cluster.nodes[0].log.is_failing = true;
+  for (int commit = 0; commit < 2000; ++commit) {
+    etcd.put_entry("job", kProgressKey, std::to_string(commit));
+    ASSERT_TRUE(publish_job({0, 1, 2}));
+  }
+  etcd.delete_job("job");
+  EXPECT_FALSE(publish_job({0, 1}));
+  EXPECT_TRUE(publish_job({0, 1, 2}));
+  EXPECT_TRUE(publish_job({0, 1, 2}));
+  EXPECT_EQ(list_ends(0).at(0).id, 7);
+  cluster.nodes[0].log.is_failing = false;
+  EXPECT_TRUE(publish_job({0, 1}));
+  EXPECT_EQ(cluster.nodes[0].log.content.records.get_digest(),
+            coordinator->publisher.get_records().get_digest());
+}
+
 TEST_F(AdoptionTest, PlacementThatDivergedAfterALossIsReplacedByThePublishedOne) {
   etcd.extend_placement(2);
   ASSERT_TRUE(publish_job({0, 1}));
@@ -193,7 +212,12 @@ class ForkTest : public AdoptionTest {
 TEST_F(ForkTest, GrownClusterAdoptsTheNewJobAndUndoesTheDeletion) {
   add_sealed_job("job", 8);
   etcd.delete_job("common");
+  ASSERT_TRUE(cluster.publish_records(*coordinator, {0}, cluster.make_scope({"common"})));
+  ASSERT_TRUE(publish_job({0}));
+  ASSERT_EQ(list_ends(0).size(), 1);
+  const std::uint64_t end_count = cluster.nodes[0].store->get_published_end_count();
   return_to_grown_cluster(1);
+  EXPECT_GT(cluster.nodes[0].store->get_published_end_count(), end_count);
   EXPECT_THAT(etcd.jobs, ElementsAre(Key("common"), Key("job")));
   EXPECT_THAT(list_ends(0), IsEmpty());
 }

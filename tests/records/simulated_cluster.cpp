@@ -23,6 +23,11 @@ void MemoryLog::save_content(const StoreContent& new_content, const RecordChange
   while (!reader.get_remaining().empty()) content.records.apply_change(read_record_change(reader));
 }
 
+void MemoryLog::rewrite_content(const StoreContent& new_content) {
+  save_content(new_content, {});
+  content = new_content;
+}
+
 void SimulatedNode::replace_disk(StoreContent content) {
   log.content = std::move(content);
   restart_process();
@@ -51,14 +56,11 @@ PublicationScope SimulatedCluster::make_scope(std::set<std::string> job_names) c
           .initial_members = initial_members};
 }
 
-std::optional<PublishReply> SimulatedCluster::deliver_request(NodeId node,
-                                                              const PublishRequest& request) try {
+PublishReply SimulatedCluster::deliver_request(NodeId node, const PublishRequest& request) {
   const Bytes encoded = encode_message(request);
   request_byte_count += encoded.size();
   return decode_message<PublishReply>(
       encode_message(nodes.at(node).store->handle_publication(decode_message<PublishRequest>(encoded))));
-} catch (const std::system_error&) {
-  return std::nullopt;
 }
 
 bool SimulatedCluster::publish_records(SimulatedCoordinator& coordinator,
@@ -72,9 +74,8 @@ bool SimulatedCluster::publish_records(SimulatedCoordinator& coordinator,
       if (exchange == kMaxExchangeCount) throw std::logic_error("the exchange of records does not end");
       for (const NodeId node : reachable_nodes) {
         const std::optional<Publisher::Call> call = publisher.make_request(node);
-        const std::optional<PublishReply> reply = call ? deliver_request(node, call->request) : std::nullopt;
-        if (reply) publisher.handle_reply(node, call->round_number, *reply);
-        has_reply |= reply.has_value();
+        if (call) publisher.handle_reply(node, call->round_number, deliver_request(node, call->request));
+        has_reply |= call.has_value();
       }
     }
     if (publisher.needs_new_round()) continue;

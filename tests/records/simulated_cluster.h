@@ -14,6 +14,7 @@ namespace dfamin {
 struct MemoryLog : RecordLog {
   StoreContent load_content() override { return content; }
   void save_content(const StoreContent& new_content, const RecordChanges& changes) override;
+  void rewrite_content(const StoreContent& new_content) override;
 
   StoreContent content;
   bool is_failing = false;
@@ -47,8 +48,8 @@ class SimulatedCluster {
   std::shared_ptr<SimulatedCoordinator> elect_coordinator(std::optional<NodeId> node = std::nullopt);
   PublicationScope make_scope(std::set<std::string> job_names) const;
 
-  /// Passes one request through its encoding to `node`, and returns the reply, or nothing if the disk fails.
-  std::optional<PublishReply> deliver_request(NodeId node, const PublishRequest& request);
+  /// Passes one request through its encoding to `node`.
+  PublishReply deliver_request(NodeId node, const PublishRequest& request);
 
   /// Runs rounds in which only `reachable_nodes` reply, and all of them do. Returns whether the publication
   /// has completed.

@@ -180,7 +180,7 @@ void EtcdRecordDatabase::read_prefix(const KeyMapping& prefix, std::size_t key_c
   // During an upload, equal counts could also mean that etcd has lost one key and gained another.
   if (known_count > 0 && known_count <= key_count && key_count - known_count <= kMaxChangeCount &&
       (known_count < key_count || known->header.stage == RecordStage::kUploading)) {
-    RangeResult changes = etcd_.get_changes(prefix.etcd_key, known_revision, {});
+    RangeResult changes = etcd_.get_changes(prefix.etcd_key, known_revision, stop_token_);
     latest_revision_ = std::max(latest_revision_, changes.revision);
     for (KeyValue& entry : changes.entries) add_entry(std::move(entry));
   }
@@ -205,7 +205,7 @@ DatabaseListing EtcdRecordDatabase::list_jobs() {
   };
   const TransactionResult count = read_keys({make_count_prefix(kTombstonePrefix)});
   if (tombstone_revision_ != 0 && tombstone_ids_.size() < count.key_counts.at(0))
-    std::ranges::for_each(etcd_.get_changes(kTombstonePrefix, tombstone_revision_, {}).entries,
+    std::ranges::for_each(etcd_.get_changes(kTombstonePrefix, tombstone_revision_, stop_token_).entries,
                           add_tombstone);
   if (tombstone_ids_.size() != count.key_counts.at(0)) {
     tombstone_ids_.clear();

@@ -12,7 +12,8 @@ bool is_in_cluster_record(const std::string& key);
 class EtcdRecordDatabase : public RecordDatabase {
  public:
   /// `fence` holds during the coordinator's term.
-  EtcdRecordDatabase(EtcdClient& etcd, Compare fence) : etcd_(etcd), fence_(std::move(fence)) {}
+  EtcdRecordDatabase(EtcdClient& etcd, Compare fence, std::stop_token stop_token)
+      : etcd_(etcd), fence_(std::move(fence)), stop_token_(std::move(stop_token)) {}
 
   DatabaseSnapshot read_records(const DatabaseQuery& query, const RecordSet& known) override;
   DatabaseListing list_jobs() override;
@@ -38,6 +39,7 @@ class EtcdRecordDatabase : public RecordDatabase {
 
   EtcdClient& etcd_;
   const Compare fence_;
+  const std::stop_token stop_token_;
   Revision latest_revision_ = 0;  ///< Of any read.
   Revision latest_change_revision_ = 0;
   std::set<JobId> tombstone_ids_;  ///< As of `tombstone_revision_`.

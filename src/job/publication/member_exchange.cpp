@@ -38,9 +38,10 @@ void MemberExchange::exchange_messages(const std::set<NodeId>& nodes) {
   for (const Reply& reply : replies)
     links_[reply.node] = {reply.result.error ? now + kRetryInterval : now, reply.result.error};
   for (const Reply& reply : replies) {
-    if (!reply.result.error)
-      publisher_.handle_reply(reply.node, reply.round_number,
-                              decode_message<PublishReply>(reply.result.reply));
+    if (reply.result.error) continue;
+    const auto decoded = decode_message<PublishReply>(reply.result.reply);
+    if (!decoded.disk_error.empty()) links_[reply.node].error = decoded.disk_error;
+    publisher_.handle_reply(reply.node, reply.round_number, decoded);
   }
   for (const NodeId node : nodes) {
     if (now < links_[node].next_call_time) continue;

@@ -36,10 +36,11 @@ MemberService::~MemberService() {
 }
 
 void MemberService::handle_request(ByteSpan request, const Responder& responder) try {
-  responder.send_reply(encode_message(store_.handle_publication(decode_message<PublishRequest>(request))));
-  has_failed_ = false;
+  const PublishReply reply = store_.handle_publication(decode_message<PublishRequest>(request));
+  if (!std::exchange(has_failed_, !reply.disk_error.empty()) && has_failed_)
+    spdlog::error("cannot store the job records: {}", reply.disk_error);
+  responder.send_reply(encode_message(reply));
 } catch (const std::exception& error) {
-  if (!std::exchange(has_failed_, true)) spdlog::error("cannot store the job records: {}", error.what());
   responder.send_error(error.what());
 }
 

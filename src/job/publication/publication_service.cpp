@@ -46,8 +46,8 @@ void PublicationService::run_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     Clock::time_point wakeup_time = Clock::now() + kCheckInterval;
     try {
-      update_term();
-      if (term_) wakeup_time = std::min(wakeup_time, run_due_publication(stop_token));
+      update_term(stop_token);
+      if (term_) wakeup_time = std::min(wakeup_time, run_due_publication());
     } catch (const std::exception& error) {
       spdlog::debug("publication: {}", error.what());
     }
@@ -59,7 +59,7 @@ void PublicationService::run_loop(const std::stop_token& stop_token) {
   }
 }
 
-void PublicationService::update_term() {
+void PublicationService::update_term(const std::stop_token& stop_token) {
   const auto view = node_.membership.get_view();
   const bool is_coordinator =
       view->is_coordinator(node_.config.address.id) && view->version == node_.config.program_version;
@@ -72,10 +72,11 @@ void PublicationService::update_term() {
     success_time_ = next_periodic_time_ = Clock::now();
   }
   if (is_coordinator)
-    term_ = std::make_unique<PublicationTerm>(node_, *view->coordinator, store_.copy_records(), wakeup_);
+    term_ = std::make_unique<PublicationTerm>(node_, *view->coordinator, store_.copy_records(), wakeup_,
+                                              stop_token);
 }
 
-Clock::time_point PublicationService::run_due_publication(const std::stop_token& stop_token) {
+Clock::time_point PublicationService::run_due_publication() {
   term_->exchange_messages();
   const Clock::time_point now = Clock::now();
   const bool is_periodic = now >= next_periodic_time_;
@@ -91,7 +92,7 @@ Clock::time_point PublicationService::run_due_publication(const std::stop_token&
   if (is_periodic) next_periodic_time_ = now + kPeriodicInterval;
   next_demand_time_ = now + kDemandIntervalPerMember * static_cast<int>(term_->get_member_count());
   has_failed_ = true;
-  publish_for(std::move(waiters), is_periodic, stop_token);
+  publish_for(std::move(waiters), is_periodic);
   has_failed_ = false;
   term_->announce_placement();
   if (term_->advance_members()) next_periodic_time_ = now;
@@ -99,13 +100,12 @@ Clock::time_point PublicationService::run_due_publication(const std::stop_token&
 }
 
 /// Throws if the publication fails.
-void PublicationService::publish_for(std::vector<Waiter> waiters, bool is_periodic,
-                                     const std::stop_token& stop_token) {
+void PublicationService::publish_for(std::vector<Waiter> waiters, bool is_periodic) {
   std::vector<PublicationDemand> demands(waiters.size());
   std::ranges::transform(waiters, demands.begin(), &Waiter::demand);
   std::string error;
   try {
-    term_->publish_records(demands, is_periodic, stop_token);
+    term_->publish_records(demands, is_periodic);
   } catch (const std::exception& failure) {
     error = failure.what();
   }
@@ -119,8 +119,7 @@ void PublicationService::publish_for(std::vector<Waiter> waiters, bool is_period
   std::vector<std::string> problems = term_->list_problems();
   const std::lock_guard lock(mutex_);
   problems_ = std::move(problems);
-  if (!error.empty() && error_.empty() && !stop_token.stop_requested())
-    spdlog::warn("event=publication_failed reason=\"{}\"", error);
+  if (!error.empty() && error_.empty()) spdlog::warn("event=publication_failed reason=\"{}\"", error);
   error_ = error;
   if (!error.empty()) throw UnavailableError(error);
   success_time_ = Clock::now();

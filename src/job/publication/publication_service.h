@@ -24,10 +24,10 @@ class PublicationService {
   };
 
   void run_loop(const std::stop_token& stop_token);
-  void update_term();
+  void update_term(const std::stop_token& stop_token);
   /// Runs a publication if one is due. Returns the time of the next check.
-  Clock::time_point run_due_publication(const std::stop_token& stop_token);
-  void publish_for(std::vector<Waiter> waiters, bool is_periodic, const std::stop_token& stop_token);
+  Clock::time_point run_due_publication();
+  void publish_for(std::vector<Waiter> waiters, bool is_periodic);
   std::vector<Waiter> take_waiters();
   std::vector<std::string> list_problems() const;
 

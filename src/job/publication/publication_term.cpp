@@ -29,16 +29,16 @@ std::string_view describe_refusal(PublishStatus status) {
 }  // namespace
 
 PublicationTerm::PublicationTerm(const NodeContext& node, const Coordinator& coordinator, RecordSet records,
-                                 std::shared_ptr<WakeupSignal> wakeup)
+                                 std::shared_ptr<WakeupSignal> wakeup, std::stop_token stop_token)
     : node_(node),
       coordinator_(coordinator),
       wakeup_(std::move(wakeup)),
-      database_(node.etcd, coordinator.get_fence()),
+      stop_token_(std::move(stop_token)),
+      database_(node.etcd, coordinator.get_fence(), stop_token_),
       publisher_(database_, std::move(records), draw_random_id),
       exchange_(node.transport, publisher_, wakeup_) {}
 
-void PublicationTerm::publish_records(std::span<const PublicationDemand> demands, bool is_periodic,
-                                      const std::stop_token& stop_token) {
+void PublicationTerm::publish_records(std::span<const PublicationDemand> demands, bool is_periodic) {
   const auto view = node_.membership.get_view();
   PublicationScope scope;
   // The first node to register must not take itself for the whole cluster.
@@ -60,7 +60,7 @@ void PublicationTerm::publish_records(std::span<const PublicationDemand> demands
     const Clock::time_point deadline = Clock::now() + kPublicationTimeout;
     for (exchange_messages(); !publisher_.has_majority() && !publisher_.needs_new_round();
          exchange_messages()) {
-      if (Clock::now() >= deadline || stop_token.stop_requested())
+      if (Clock::now() >= deadline || stop_token_.stop_requested())
         throw UnavailableError(describe_missing_majority());
       wakeup_->wait_until(Clock::now() + kMaxWaitInterval);
     }

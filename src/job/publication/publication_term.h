@@ -14,14 +14,13 @@ class PublicationTerm {
  public:
   /// `records` are those of the node's store.
   PublicationTerm(const NodeContext& node, const Coordinator& coordinator, RecordSet records,
-                  std::shared_ptr<WakeupSignal> wakeup);
+                  std::shared_ptr<WakeupSignal> wakeup, std::stop_token stop_token);
 
   const Coordinator& get_coordinator() const { return coordinator_; }
 
   /// Completes one publication for all `demands`. A periodic one also reads what the mirror shows to have
   /// changed, the running jobs, and its share of the comparison of all jobs. Throws UnavailableError.
-  void publish_records(std::span<const PublicationDemand> demands, bool is_periodic,
-                       const std::stop_token& stop_token);
+  void publish_records(std::span<const PublicationDemand> demands, bool is_periodic);
 
   // These three require that publish_records has just returned.
   PublicationResult make_result(const PublicationDemand& demand) const;
@@ -49,6 +48,7 @@ class PublicationTerm {
   const NodeContext node_;
   const Coordinator coordinator_;
   const std::shared_ptr<WakeupSignal> wakeup_;
+  const std::stop_token stop_token_;
   EtcdRecordDatabase database_;
   Publisher publisher_;
   MemberExchange exchange_;
