@@ -1,6 +1,7 @@
 // Fragments are freed on positive evidence only: a confirmed copy, or the knowledge of the writer.
 #include <future>
 
+#include "base/serialization.h"
 #include "storage/fragment_handover.h"
 #include "storage/protocol.h"
 #include "tests/storage/stored_segments.h"
@@ -115,6 +116,30 @@ TEST_F(SubstituteTest, OwnerKeepsItsFragmentsWhileTheLogStillNamesTheSubstitute)
   wait_for_passes();
   EXPECT_GE(get_used_bytes(kOwner), slot_bytes);
   EXPECT_EQ(get_used_bytes(kSubstitute), slot_bytes);
+}
+
+TEST_F(SubstituteTest, NodeConfirmsOnlyWhatTheSameLogAssignsToIt) {
+  const SegmentRef& segment = stored.segments.back();
+  const auto count_confirmed = [&](std::uint64_t digest) {
+    std::vector<FragmentId> fragments;
+    for (std::uint64_t index = 0; index < 5; ++index) fragments.push_back({kTestJobId, segment, index});
+    ByteWriter request;
+    request.write_value(digest);
+    request.write_array(fragments);
+    return cluster.get_transport(0)
+               .call_method(kOwner, Lane::kBulk, kConfirmFragments, request.take_bytes(), 1min)
+               .get()
+               .size() /
+           sizeof(FragmentId);
+  };
+  const std::uint64_t digest = cluster.load_placement().get_digest();
+  EXPECT_EQ(count_confirmed(digest), 1);
+  EXPECT_EQ(count_confirmed(digest + 1), 0);
+
+  cluster.set_healthy(kOwner, false);  // It still runs, and has its fragments.
+  ASSERT_TRUE(wait_for_used_bytes(kSubstitute, slot_bytes));
+  wait_for_passes();
+  EXPECT_EQ(count_confirmed(cluster.load_placement().get_digest()), 0);
 }
 
 TEST_F(SubstituteTest, SurvivesAnOwnerThatKeepsFailing) {

@@ -54,7 +54,8 @@ class StorageCluster : private PlacementRegister {
   Transport& get_transport(NodeId node) { return network_.get_transport(node); }
   const std::vector<StorageMember>& get_members() const { return members_; }
   std::filesystem::path get_directory(NodeId node) const;
-  Roster load_roster() { return PlacementLog(load_value().value).get_roster(); }
+  PlacementLog load_placement() { return PlacementLog(load_value().value); }
+  Roster load_roster() { return load_placement().get_roster(); }
   /// Whether every running node reports full redundancy.
   bool is_fully_redundant() const;
 
