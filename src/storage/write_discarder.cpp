@@ -34,7 +34,8 @@ std::map<NodeId, std::vector<FragmentId>> WriteDiscarder::plan_calls() {
   for (const FragmentId& segment : new_segments) finished_holders_.try_emplace(segment);
   std::map<NodeId, std::vector<FragmentId>> calls;
   std::erase_if(finished_holders_, [&](const auto& entry) {
-    const auto& [segment, finished] = entry;
+    const FragmentId& segment = entry.first;
+    const std::set<NodeId>& finished = entry.second;
     if (!node_.disk.is_live(segment.get_group())) return true;
     // Repair can copy the segment to any later holder.
     std::set<NodeId> holders;

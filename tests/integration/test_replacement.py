@@ -14,7 +14,7 @@ from small_disks import RESERVE_MIB, fill_disk, mount_small_disks, set_node_opti
 # The default of 4 gives an interval of 30 s. Every delay of a replacement is a multiple of this timeout.
 FAILURE_TIMEOUT_SECONDS = int(os.environ.get("DFAMIN_FAILURE_TIMEOUT_SECONDS", "2"))
 REPLACEMENT_INTERVAL_SECONDS = 7.5 * FAILURE_TIMEOUT_SECONDS
-REPLACED_NODE_COUNTS = [int(count) for count in os.environ.get("DFAMIN_REPLACED_NODE_COUNTS", "3,5,12").split(",")]
+REPLACED_NODE_COUNTS = list(map(int, os.environ.get("DFAMIN_REPLACED_NODE_COUNTS", "3,5,12").split(",")))
 
 
 def create_cluster(tmp_path, node_count):
@@ -51,7 +51,8 @@ def replace_machine(cluster, node_id):
 
 @pytest.mark.parametrize("node_count", REPLACED_NODE_COUNTS)
 def test_every_machine_is_replaced_in_turn(tmp_path, node_count):
-    with create_cluster(tmp_path, node_count) as cluster, JobPause("running", min_round=2, is_save=True) as pause:
+    cluster = create_cluster(tmp_path, node_count)
+    with cluster, JobPause("running", min_round=2, is_save=True) as pause:
         input_file, digest = generate_input(cluster, "input", "ids", "--states", 50_000, "--reduction", 2)
         cluster.start_all()
         cluster.run("submit", "complete", input_file, "--wait")
@@ -73,7 +74,7 @@ def test_every_machine_is_replaced_in_turn(tmp_path, node_count):
         assert status["attempt"] == 1 and status["recoveries"]
         assert not [entry for entry in status["recoveries"] if "segment" in entry["cause"]]
         cluster.run("submit", "uploading", *cluster.make_digest_option(input_file))
-        names = ["complete", "running", "queued", "uploading", *(f"late-{index}" for index in range(node_count))]
+        names = ["complete", "running", "queued", "uploading", *map("late-{}".format, range(node_count))]
         assert [download_digest(cluster, name) for name in names] == len(names) * [digest]
 
         # The new machines can be operated, and restart without a tolerated loss.
@@ -105,7 +106,7 @@ def test_long_outage_of_a_zone_on_half_full_disks(tmp_path):
         cluster.grow_to(9)
         job_id = cluster.run_json("status", "kept")["job_id"]
         wait_until(lambda: not any(pack for disk in disks for pack in disk.glob(f"{job_id}-[!2]-*.pack")))
-        stored_bytes = wait_until(lambda: (sizes := list_stored_bytes(cluster)) and None not in sizes and sizes)
+        stored_bytes = wait_until(lambda: None not in (sizes := list_stored_bytes(cluster)) and sizes)
         for disk in disks:
             fill_half(disk)
 
