@@ -18,7 +18,7 @@ Stripes remain a pure function of the placement log; `slot_reassignment.cpp` is 
 | The log names the nodes that are too full to substitute. Its writer asks all nodes when it suspends one. | Logging each move takes an event for every earlier version: quadratic. Letting a full node hand its slot on makes two full nodes pass it back and forth. |
 | A node that becomes full causes no version; one that gets space does. | With both, a disk near the limit appends for as long as an outage lasts. |
 | Each moved slot has a stack of the absent nodes that it returns to. | With one owner, the slot would not return to a replacement after that node's own outage. |
-| The quarter of free disk does not apply to the slot of a retired node. | With it, a fleet whose disks are 80% full would lose a twentieth of each node at every replacement. |
+| The quarter of free disk does not apply to the slot of a retired node. | With it, a fleet whose disks are 80% full would lose a sixteenth of a node's fragments at every replacement. |
 | The fragments of a retired node are rebuilt at the idle rate, also beside a job. | At 4 MiB/s, 30 s rebuild only 120 MiB of segments. |
 | All slots of a node in one stripe move together. | A stripe of 12 that removals have put on 5 nodes would shrink to 5 slots, with 6 data fragments. |
 | Versions that belong to a removal use the old rules. | `cluster remove` promises that the data survives a tolerated loss when it returns, also beside dead nodes. That needs doubled slots and parity. |
@@ -52,7 +52,7 @@ Deleting all input that a seal does not name was not built: other writes to a se
 A node replays each version of which it has data, once after its start. It used to replay all versions to find its peers, which is quadratic; from 65 versions on, it asks all nodes instead.
 Nothing shortens the log. Hundreds of retained jobs from different versions of such a log would make a restart take minutes.
 
-REAL_RUNS
+Real nodes on one machine: see `tests/integration/test_replacement.py`.
 
 ## What failed
 
