@@ -6,15 +6,38 @@ function(dfamin_add_subdirectories parent)
   endforeach()
 endfunction()
 
+# Gives a library the settings of all modules.
+function(dfamin_set_up_library target)
+  target_include_directories(${target} PUBLIC "${PROJECT_SOURCE_DIR}/src")
+  target_link_libraries(${target} PUBLIC ${ARGN})
+  # The shared library links modules too. Hidden symbols keep their calls as direct as in an executable.
+  set_target_properties(${target} PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
+endfunction()
+
 # dfamin_add_module(LIBRARY...) defines the static library dfamin_DIRECTORY from all sources below the current directory.
 function(dfamin_add_module)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(dfamin_${name} STATIC ${sources})
-  target_include_directories(dfamin_${name} PUBLIC "${PROJECT_SOURCE_DIR}/src")
-  target_link_libraries(dfamin_${name} PUBLIC ${ARGN})
-  # The shared library links modules too. Hidden symbols keep their calls as direct as in an executable.
-  set_target_properties(dfamin_${name} PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
+  dfamin_set_up_library(dfamin_${name} ${ARGN})
+endfunction()
+
+# dfamin_add_id_module(LIBRARIES ... COMPILED_ONCE ...) is like dfamin_add_module, but compiles the other sources for each
+# ID width (src/rows/ids.h). compile_commands.json has only the 64-bit commands, so clang-tidy reads each source once.
+function(dfamin_add_id_module)
+  cmake_parse_arguments(PARSE_ARGV 0 ARG "" "" "LIBRARIES;COMPILED_ONCE")
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME name)
+  file(GLOB_RECURSE sources RELATIVE "${CMAKE_CURRENT_SOURCE_DIR}" CONFIGURE_DEPENDS *.cpp)
+  list(REMOVE_ITEM sources ${ARG_COMPILED_ONCE})
+  add_library(dfamin_${name} STATIC ${ARG_COMPILED_ONCE})
+  dfamin_set_up_library(dfamin_${name} ${ARG_LIBRARIES})
+  foreach(bits 32 64)
+    add_library(dfamin_${name}_id${bits} OBJECT ${sources})
+    dfamin_set_up_library(dfamin_${name}_id${bits} ${ARG_LIBRARIES})
+    target_sources(dfamin_${name} PRIVATE $<TARGET_OBJECTS:dfamin_${name}_id${bits}>)
+  endforeach()
+  set_target_properties(dfamin_${name}_id32 PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+  target_compile_definitions(dfamin_${name}_id64 PRIVATE DFAMIN_ID_BITS=64 DFAMIN_REJECTS_NARROWING)
 endfunction()
 
 # dfamin_add_test(NAME SOURCES ... LIBRARIES ...) defines the GoogleTest program NAME_test. CTest runs each of its

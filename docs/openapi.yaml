@@ -152,11 +152,14 @@ paths:
         - name: state_count
           in: query
           required: true
+          schema: &stateNumber {type: integer, minimum: 0, maximum: 2199023255551}
+        - name: symbol_count
+          in: query
+          required: true
           schema: &uint32 {type: integer, minimum: 0, maximum: 4294967295}
-        - {name: symbol_count, in: query, required: true, schema: *uint32}
-        - {name: start_state, in: query, required: true, schema: *uint32}
-        - {name: first_state, in: query, required: true, schema: *uint32}
-        - {name: row_count, in: query, required: true, schema: *uint32}
+        - {name: start_state, in: query, required: true, schema: *stateNumber}
+        - {name: first_state, in: query, required: true, schema: *stateNumber}
+        - {name: row_count, in: query, required: true, schema: *stateNumber}
         - {name: checksum, in: query, required: true, schema: *uint64}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
@@ -171,7 +174,7 @@ paths:
       description: Fails with 400 if the response would have more than 65,536 parts.
       security: *read_access
       parameters:
-        - {name: first_state, in: query, description: Omits the parts that begin before it., schema: *uint32}
+        - {name: first_state, in: query, description: Omits the parts that begin before it., schema: *stateNumber}
         - {name: limit, in: query, description: The most parts to return., schema: *uint32}
       responses:
         "200":
@@ -255,6 +258,7 @@ paths:
         - {name: observed_job_id, in: query, description: "As `job_id`, but it never identifies the input.", schema: *uint64}
         - {name: workers, in: query, description: Computing nodes; 0 is automatic., schema: *uint32}
         - {name: jumps, in: query, schema: {enum: [auto, "off", forced], default: auto}}
+        - {name: id_bits, in: query, description: The bits of a state in the engine; 64 is for tests., schema: {enum: [32, 64], default: 32}}
         - name: priority
           in: query
           description: A job runs before those of lower priority, and interrupts them.
@@ -283,8 +287,8 @@ paths:
     parameters: &result_parameters
       - {$ref: "#/components/parameters/Name"}
       - {$ref: "#/components/parameters/JobId"}
-      - {name: first_state, in: query, required: true, schema: *uint32}
-      - {name: end_state, in: query, required: true, schema: *uint32}
+      - {name: first_state, in: query, required: true, schema: *stateNumber}
+      - {name: end_state, in: query, required: true, schema: *stateNumber}
     get:
       operationId: read_rows
       description: Reads rows of a complete job's minimal automaton.
@@ -342,9 +346,9 @@ components:
           type: object
           additionalProperties: false
           required: [state_count, symbol_count, start_state]
-          properties: {state_count: *uint32, symbol_count: *uint32, start_state: *uint32}
-        first_state: *uint32
-        row_count: *uint32
+          properties: {state_count: *stateNumber, symbol_count: *uint32, start_state: *stateNumber}
+        first_state: *stateNumber
+        row_count: *stateNumber
     PartCheck:
       type: object
       additionalProperties: false
@@ -372,8 +376,8 @@ components:
       additionalProperties: false
       required: [first_state, end_state, digest, hash, token]
       properties:
-        first_state: *uint32
-        end_state: *uint32
+        first_state: *stateNumber
+        end_state: *stateNumber
         digest: *uint64
         hash: &uint128 {type: array, items: *uint64, minItems: 2, maxItems: 2}
         token: {type: string, description: "Empty if the job is sealed, and so has stored nothing."}
@@ -400,7 +404,7 @@ components:
           description: Empty, or the adjacent small parts that were sent as this one.
           type: array
           maxItems: 256
-          items: {type: object, required: [row_count, hash], properties: {row_count: *uint32, hash: *uint128}}
+          items: {type: object, required: [row_count, hash], properties: {row_count: *stateNumber, hash: *uint128}}
     PerNode:
       description: A quantity over the computing nodes.
       type: object
@@ -432,6 +436,7 @@ components:
         is_digest_ambiguous: {type: boolean, description: A refused input may have the job's own digest.}
         requires_job_id: {type: boolean, description: "`create_job` made the job, so its ID identifies its input."}
         digest_formula: *digest_formula
+        id_bits: {enum: [32, 64], description: The bits of a state in the engine.}
         records_symbol_names: {type: boolean, description: False if a client before 0.4.0 created the job.}
         data_status:
           description: Set if some of the input, or of a complete job's result, cannot be read.

@@ -5,10 +5,10 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
-#include "automaton/part_writer.h"
 #include "bench/support/read_automaton.h"
 #include "bench/support/run_tool.h"
 #include "generate/numbering.h"
+#include "rows/part_writer.h"
 
 namespace dfamin {
 namespace {
@@ -56,15 +56,16 @@ Automaton multiply_automata(const Automaton& first, const Automaton& second, Sta
 
 void write_automaton(const Generator& generator, const std::string& path) {
   const Shape shape = generator.get_shape();
-  PartWriter writer(path, shape, {0, shape.state_count}, std::thread::hardware_concurrency());
+  const std::unique_ptr<PartSink> writer =
+      create_part_writer(path, shape, {0, shape.state_count}, std::thread::hardware_concurrency());
   for (StateId remaining_count = shape.state_count; remaining_count > 0;) {
     const StateId row_count = std::min(remaining_count, StateId{1} << get_chunk_bits(shape));
-    writer.add_rows(row_count, [&](StateId first_state, DenseRows& rows) {
+    writer->add_rows(row_count, [&](StateId first_state, DenseRows& rows) {
       generator.generate_rows(first_state, rows.get_row_count(), rows);
     });
     remaining_count -= row_count;
   }
-  writer.commit_file();
+  writer->commit_file();
 }
 
 int run_command(int argc, char** argv) {

@@ -24,7 +24,8 @@ void visit_chunks(const RowSource& source, std::uint32_t first_chunk, std::uint3
   DenseRows rows;
   for (std::uint32_t chunk = first_chunk; chunk < count_chunks(source); chunk += stride) {
     const StateId first_state = chunk * kChunkSize;
-    source.read_rows(first_state, std::min(kChunkSize, source.shape.state_count - first_state), rows);
+    source.read_rows(first_state, std::min<StateId>(kChunkSize, source.shape.state_count - first_state),
+                     rows);
     visit(rows);
   }
 }

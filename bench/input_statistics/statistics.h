@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "generate/generator.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "automaton/part_reader.h"
+#include "rows/part_reader.h"
 
 namespace dfamin {
 

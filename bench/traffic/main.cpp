@@ -4,12 +4,12 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
-#include "automaton/input_segment.h"
 #include "base/memory_store.h"
 #include "base/record_codec.h"
 #include "bench/support/run_tool.h"
 #include "collective/in_process.h"
 #include "engine/engine.h"
+#include "rows/input_segments.h"
 
 namespace dfamin {
 namespace {
@@ -98,8 +98,10 @@ nlohmann::json measure_job(const std::vector<std::string>& paths, Rank rank_coun
   run_in_process(rank_count, [&](Communicator& inner) {
     CountingRank rank(inner, logs[inner.get_rank()]);
     Checkpoint checkpoint =
-        run_engine(Shard(rank, store, placement, {.compresses_segments = true}),
-                   {input.automaton, input.checksum}, {.jump_mode = jump_mode}, rank, *create_shard_cache());
+        get_engine_operations(placement.get_shape())
+            .create_engine()
+            ->run_epoch({rank, store, placement, {.compresses_segments = true}},
+                        {input.automaton, input.checksum}, {.jump_mode = jump_mode}, rank);
     if (inner.get_rank() == 0) result = std::move(checkpoint);
   });
 

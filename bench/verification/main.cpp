@@ -3,13 +3,13 @@
 
 #include <CLI/CLI.hpp>
 
-#include "automaton/input_segment.h"
 #include "base/clock.h"
 #include "base/memory_store.h"
 #include "bench/support/run_tool.h"
 #include "cli/allocator.h"
 #include "collective/in_process.h"
 #include "engine/local_engine.h"
+#include "rows/input_segments.h"
 #include "verify/verify.h"
 
 namespace dfamin {

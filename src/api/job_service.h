@@ -36,6 +36,7 @@ class JobRefusedError : public std::runtime_error {
 struct SubmitOptions {
   std::uint32_t worker_count = 0;  ///< The number of computing nodes, or 0 to choose it automatically.
   JumpMode jump_mode = JumpMode::kAutomatic;
+  IdWidth min_id_width = IdWidth::k32;
   std::int32_t priority = 0;  ///< A job interrupts one of lower priority.
   /// If not 0, the job must have this ID. It identifies the input of a job that create_job made.
   JobId job_id = 0;

@@ -14,12 +14,6 @@
 
 namespace dfamin {
 
-/// The origin of one output state.
-struct Lineage {
-  StateId parent = kNoState;      ///< The output state whose block it split from; kNoState for the root.
-  std::uint32_t birth_round = 0;  ///< Ignored for the root, which is older than round 0.
-};
-
 enum class JumpRule : std::uint32_t { kDistance, kPathHash };
 
 inline constexpr std::uint64_t kPathHashModulus = (std::uint64_t{1} << 61) - 1;
@@ -65,8 +59,8 @@ struct JumpCertificate {
 struct Quotient {
   StoredAutomaton output;
   Dataset state_map;  ///< A StateId per input state; kNoState if it is unreachable.
-  Dataset lineage;    ///< A Lineage per output state.
-  /// A 32-bit search depth per input state: 0 for the start, and each other reachable state has a reachable
+  Dataset lineage;    ///< A Lineage (rows/lineage.h) per output state.
+  /// A SearchDepth per input state: 0 for the start, and each other reachable state has a reachable
   /// predecessor of lower depth. Empty if the state numbers, with the start lowest, have that property.
   Dataset search_depths;
   std::vector<JumpCertificate> jumps;

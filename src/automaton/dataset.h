@@ -17,12 +17,10 @@
 
 namespace dfamin {
 
-struct PackedRows;
-
 struct DatasetSegment {
   SegmentRef segment;
-  StateId first_state = 0;  ///< Of the first piece.
-  StateId end_state = 0;    ///< One past the last state of the last piece.
+  StateNumber first_state = 0;  ///< Of the first piece.
+  StateNumber end_state = 0;    ///< One past the last state of the last piece.
   std::uint32_t piece_count = 0;
   std::uint32_t permuted_piece_count = 0;  ///< Of an uploaded input. See row_set.h.
 };
@@ -30,9 +28,15 @@ struct DatasetSegment {
 using Dataset = std::vector<DatasetSegment>;
 
 struct PieceLocation {
-  StateId first_state = 0;
-  StateId row_count = 0;
+  StateNumber first_state = 0;
+  StateNumber row_count = 0;
   SegmentRange range;
+};
+
+/// A piece of a result.
+struct VerifiedPiece {
+  PieceLocation location;
+  std::uint64_t digest = 0;  ///< digest_rows or digest_state_map of what the verifier read.
 };
 
 /// An automaton in a SegmentStore. Its pieces are encoded by encode_rows. Those of the user's input and of
@@ -47,8 +51,8 @@ std::vector<PieceLocation> read_piece_locations(SegmentStore& store,
                                                 std::span<const DatasetSegment> segments);
 
 struct Piece {
-  StateId first_state = 0;
-  StateId row_count = 0;
+  StateNumber first_state = 0;
+  StateNumber row_count = 0;
   SharedBytes encoded;
 };
 
@@ -63,7 +67,7 @@ std::vector<Piece> parse_segment(const SharedBytes& segment);
 class SegmentBuilder {
  public:
   /// Requires that `first_state` ascends between calls.
-  void add_piece(StateId first_state, StateId row_count, ByteSpan encoded);
+  void add_piece(StateNumber first_state, StateNumber row_count, ByteSpan encoded);
 
   /// Describes the added pieces. `segment` is not set.
   const DatasetSegment& get_extent() const { return extent_; }
@@ -76,12 +80,15 @@ class SegmentBuilder {
 
  private:
   DatasetSegment extent_;
-  ByteWriter directory_;
+  std::vector<PieceLocation> pieces_;
   Bytes payload_;
 };
 
-/// Returns a segment whose only piece is `encode_rows(rows, compress)`, without the copies of SegmentBuilder.
-Bytes encode_row_segment(StateId first_state, const PackedRows& rows, bool compress);
+/// Appends the bytes of a piece to its argument.
+using PieceWriter = std::function<void(ByteWriter&)>;
+
+/// Returns a segment with one piece, without the copies of SegmentBuilder.
+Bytes encode_piece_segment(StateRange range, const PieceWriter& write_piece);
 
 inline constexpr std::size_t kMaxSegmentBytes = 16 << 20;
 
@@ -91,10 +98,10 @@ class DatasetWriter {
   DatasetWriter(SegmentStore& store, Retention retention) : store_(store), retention_(retention) {}
 
   /// A piece below the previous one starts a new segment.
-  void add_piece(StateId first_state, StateId row_count, ByteSpan encoded);
+  void add_piece(StateNumber first_state, StateNumber row_count, ByteSpan encoded);
 
-  /// Adds `encode_rows(rows, compress)`. In a store that is not remote, it becomes a segment without a copy.
-  void add_rows(StateId first_state, const PackedRows& rows, bool compress);
+  /// In a store that is not remote, the piece becomes a segment without a copy.
+  void add_piece(StateRange range, const PieceWriter& write_piece);
 
   /// Starts to store the buffered pieces.
   void flush_segment();

@@ -33,8 +33,8 @@ class DisjointSets {
 
 /// The states that one word leads to. The word is that of the pair at `parent_index`, then `symbol`.
 struct StatePair {
-  StateId left = 0;
-  StateId right = 0;
+  std::uint32_t left = 0;
+  std::uint32_t right = 0;
   std::size_t parent_index = 0;
   std::uint32_t symbol = 0;
 };
@@ -48,14 +48,16 @@ std::vector<std::uint32_t> trace_word(const std::vector<StatePair>& pairs, std::
 
 }  // namespace
 
-std::optional<DistinguishingWord> find_distinguishing_word(const Automaton& left, const Automaton& right) {
+std::optional<DistinguishingWord> find_distinguishing_word(const Automaton32& left,
+                                                           const Automaton32& right) {
   const std::size_t right_offset = left.shape.state_count;
   DisjointSets sets(right_offset + right.shape.state_count);
   std::vector<StatePair> pairs;
   const auto enqueue_pair = [&](const StatePair& pair) {
     if (sets.merge_sets(pair.left, right_offset + pair.right)) pairs.push_back(pair);
   };
-  enqueue_pair({left.shape.start_state, right.shape.start_state});
+  enqueue_pair({static_cast<std::uint32_t>(left.shape.start_state),
+                static_cast<std::uint32_t>(right.shape.start_state)});
   for (std::size_t index = 0; index < pairs.size(); ++index) {
     const StatePair pair = pairs[index];
     if (left.rows.labels[pair.left] != right.rows.labels[pair.right]) {

@@ -16,6 +16,6 @@ struct DistinguishingWord {
 
 /// Returns a shortest distinguishing word, or nothing if the automata are equivalent. Requires equal symbol
 /// counts. Hopcroft and Karp's union-find algorithm (1971): nearly linear time in the number of transitions.
-std::optional<DistinguishingWord> find_distinguishing_word(const Automaton& left, const Automaton& right);
+std::optional<DistinguishingWord> find_distinguishing_word(const Automaton32& left, const Automaton32& right);
 
 }  // namespace dfamin

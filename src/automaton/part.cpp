@@ -7,6 +7,8 @@
 
 #include "automaton/file_extension.h"
 #include "automaton/part_layouts.h"
+#include "automaton/part_stream.h"
+#include "base/hash.h"
 #include "base/numbers.h"
 #include "base/serialization.h"
 
@@ -18,7 +20,8 @@ namespace fs = std::filesystem;
 using Magic = std::array<char, 8>;
 constexpr Magic kTableMagic = {'D', 'F', 'A', 'T', 'A', 'B', 'L', 'E'};
 constexpr Magic kEdgeListMagic = {'D', 'F', 'A', 'E', 'D', 'G', 'E', 'S'};
-constexpr std::uint32_t kPartVersion = 1;
+constexpr std::uint32_t kId32Version = 1;
+constexpr std::uint32_t kId64Version = 2;
 
 struct Header {
   Magic magic;
@@ -32,9 +35,15 @@ struct Header {
 };
 static_assert(sizeof(Header) == kPartHeaderSize);
 
+IdWidth get_version_width(const Header& header) {
+  return header.version == kId32Version ? IdWidth::k32 : IdWidth::k64;
+}
+
 Header make_header(const Part& part) {
   return {.magic = part.format.layout == PartLayout::kTable ? kTableMagic : kEdgeListMagic,
-          .version = kPartVersion,
+          .version = get_id_width(part.shape.state_count, part.format.id_width) == IdWidth::k32
+                         ? kId32Version
+                         : kId64Version,
           .symbol_count = part.shape.symbol_count,
           .state_count = part.shape.state_count,
           .start_state = part.shape.start_state,
@@ -54,12 +63,9 @@ void validate_header(const std::string& path, const Header& header) {
     throw InvalidInputError(
         fmt::format("{}: not a part file, expected the magic DFATABLE or DFAEDGES", path));
   }
-  if (header.version != kPartVersion) {
-    throw InvalidInputError(
-        fmt::format("{}: version is {}, expected {}", path, header.version, kPartVersion));
-  }
+  require_range("version", header.version, kId32Version, kId64Version);
   require_range("symbol_count", header.symbol_count, 1, kMaxSymbolCount);
-  require_range("state_count", header.state_count, 1, kMaxStateCount);
+  require_range("state_count", header.state_count, 1, get_max_state_count(get_version_width(header)));
   require_range("start_state", header.start_state, 0, header.state_count - 1);
   require_range("first_state", header.first_state, 0, header.state_count);
   require_range("row_count", header.row_count, 0, header.state_count - header.first_state);
@@ -79,12 +85,11 @@ Part open_part(const InputFile& file) {
   Bytes scratch;
   const Header header = slice.read_elements<Header>(0, 1, scratch)[0];
   validate_header(path, header);
-  Part part{
-      path,
-      {static_cast<StateId>(header.state_count), header.symbol_count,
-       static_cast<StateId>(header.start_state)},
-      {static_cast<StateId>(header.first_state), static_cast<StateId>(header.row_count)},
-      {header.magic == kTableMagic ? PartLayout::kTable : PartLayout::kEdgeList, stream.is_compressed()}};
+  Part part{path,
+            {header.state_count, header.symbol_count, header.start_state},
+            {header.first_state, header.row_count},
+            {header.magic == kTableMagic ? PartLayout::kTable : PartLayout::kEdgeList, stream.is_compressed(),
+             get_version_width(header)}};
   part.version = file.version;
   if (!stream.is_compressed()) {
     const auto validate_size = header.magic == kTableMagic ? validate_table_size : validate_edge_list_size;
@@ -118,7 +123,7 @@ std::optional<PartFormat> find_part_format(const fs::path& path) {
   return std::nullopt;
 }
 
-StateRange select_part_range(std::string_view selector, StateId state_count) {
+StateRange select_part_range(std::string_view selector, StateNumber state_count) {
   const std::size_t slash = selector.find('/');
   const std::optional<std::uint32_t> index = parse_number<std::uint32_t>(selector.substr(0, slash));
   const std::optional<std::uint32_t> count = slash == std::string_view::npos
@@ -128,7 +133,7 @@ StateRange select_part_range(std::string_view selector, StateId state_count) {
     throw InvalidInputError(fmt::format("part is \"{}\", expected I/N with 0 <= I < N", selector));
   }
   const auto get_first_state = [&](std::uint64_t part_index) {
-    return static_cast<StateId>(part_index * state_count / *count);
+    return static_cast<StateNumber>(Uint128{part_index} * state_count / *count);
   };
   return {get_first_state(*index), get_first_state(*index + 1) - get_first_state(*index)};
 }
@@ -161,7 +166,7 @@ void validate_parts(std::span<const Part> parts) {
   }
   const std::vector<Part> sorted = sort_non_empty_parts(parts);
   for (std::size_t index = 1; index < sorted.size(); ++index) {
-    const StateId state = sorted[index].range.first_state;
+    const StateNumber state = sorted[index].range.first_state;
     if (state < sorted[index - 1].range.get_end_state()) {
       reject_state(sorted[index], state, fmt::format("part overlaps {}", sorted[index - 1].path));
     }
@@ -171,19 +176,25 @@ void validate_parts(std::span<const Part> parts) {
 void validate_coverage(std::span<const Part> parts) {
   if (parts.empty()) throw InvalidInputError("input has no part");
   validate_parts(parts);
-  const auto require_no_gap = [](const Part& neighbor, StateId state, StateId end_state) {
+  const auto require_no_gap = [](const Part& neighbor, StateNumber state, StateNumber end_state) {
     if (state < end_state) {
       reject_state(neighbor, state,
                    fmt::format("gap next to this part: states {} to {} are missing", state, end_state - 1));
     }
   };
   const std::vector<Part> sorted = sort_non_empty_parts(parts);
-  StateId state = 0;
+  StateNumber state = 0;
   for (const Part& part : sorted) {
     require_no_gap(part, state, part.range.first_state);
     state = part.range.get_end_state();
   }
   require_no_gap(sorted.empty() ? parts[0] : sorted.back(), state, parts[0].shape.state_count);
+}
+
+void validate_job_size(const Part& part) {
+  if (part.shape.state_count <= kMaxJobStateCount) return;
+  throw InvalidInputError(fmt::format("{}: state_count is {}, expected at most {} for a minimization",
+                                      part.path, part.shape.state_count, kMaxJobStateCount));
 }
 
 }  // namespace dfamin

@@ -15,19 +15,12 @@ namespace dfamin {
 
 inline constexpr std::size_t kPartHeaderSize = 64;
 
-struct StateRange {
-  StateId first_state = 0;
-  StateId row_count = 0;
-
-  StateId get_end_state() const { return first_state + row_count; }
-  bool operator==(const StateRange&) const = default;
-};
-
 enum class PartLayout : std::uint8_t { kTable, kEdgeList };
 
 struct PartFormat {
   PartLayout layout = PartLayout::kTable;
   bool is_compressed = false;
+  IdWidth id_width = IdWidth::k32;  ///< Of version 1 or 2.
 };
 
 struct Part {
@@ -35,17 +28,26 @@ struct Part {
   Shape shape;
   StateRange range;
   PartFormat format;
-  std::shared_ptr<const DenseRows> rows;  ///< If set, the valid rows of `range`, and no file is read.
-  FileVersion version;                    ///< Of the file that the header came from.
+  std::shared_ptr<const DenseRows32> rows;  ///< If set, the valid rows of `range`, and no file is read.
+  FileVersion version;                      ///< Of the file that the header came from.
 
   InputFile get_file() const { return {path, version}; }
+};
+
+struct ReadOptions {
+  unsigned thread_count = 1;
+  /// The records of an edge list that is not sorted by source are partitioned in about this much memory, and
+  /// beyond that in a file in $TMPDIR.
+  std::size_t partition_memory_bytes = std::size_t{512} << 20;
+  /// read_compressed_pieces sorts rows in about this much memory.
+  std::size_t sort_memory_bytes = std::size_t{768} << 20;
 };
 
 /// Returns the format that the extension of `path` stands for: .dfa, .edges, .dfa.zst or .edges.zst.
 std::optional<PartFormat> find_part_format(const std::filesystem::path& path);
 
 /// Returns range I of N ranges of nearly equal size, for the `selector` "I/N". It may be empty.
-StateRange select_part_range(std::string_view selector, StateId state_count);
+StateRange select_part_range(std::string_view selector, StateNumber state_count);
 
 Bytes encode_part_header(const Part& part);
 
@@ -59,5 +61,8 @@ void validate_parts(std::span<const Part> parts);
 
 /// Applies validate_parts, and checks that the ranges cover all states.
 void validate_coverage(std::span<const Part> parts);
+
+/// Throws InvalidInputError if the automaton of `part` has over kMaxJobStateCount states.
+void validate_job_size(const Part& part);
 
 }  // namespace dfamin

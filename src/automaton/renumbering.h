@@ -6,6 +6,9 @@
 
 namespace dfamin {
 
+/// Smaller automata are never sorted. Their per-state arrays mostly fit the caches, so they gain too little.
+inline constexpr StateNumber kMinSortedStateCount = 1U << 22;
+
 enum class RenumberingMode : std::uint8_t { kAutomatic, kAlways, kNever };
 
 enum class RenumberingStage : std::uint32_t {

@@ -1,78 +1,8 @@
 #include "automaton/row_hash.h"
 
-#include <openssl/evp.h>
 #include <openssl/rand.h>
 
-#include <memory>
-
-// Highway includes this file once per target.
-#ifndef HWY_TARGET_INCLUDE
 namespace dfamin {
-
-constexpr std::uint32_t kRowWordCount = 4;
-
-struct RowWord {
-  StateId state;
-  std::uint32_t index;
-  std::uint64_t value;
-};
-
-}  // namespace dfamin
-#endif
-
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "automaton/row_hash.cpp"
-#include <hwy/foreach_target.h>
-
-#include "automaton/row_sums-inl.h"
-
-HWY_BEFORE_NAMESPACE();
-namespace dfamin::HWY_NAMESPACE {
-
-/// Writes kRowWordCount `words` per row of `table`.
-void reduce_rows(const StateId* state, std::span<const std::uint32_t> table,
-                 std::span<const std::uint32_t> coefficients, RowWord* words) {
-  const std::size_t column_count = coefficients.size() / kRowWordCount;
-  for (const std::uint32_t* row = table.data(); row != table.data() + table.size(); row += column_count) {
-    for (std::uint32_t index = 0; index < kRowWordCount; ++index)
-      *words++ = {*state, index, sum_products(&coefficients[index * column_count], row, column_count)};
-    ++state;
-  }
-}
-
-}  // namespace dfamin::HWY_NAMESPACE
-HWY_AFTER_NAMESPACE();
-
-#if HWY_ONCE
-namespace dfamin {
-
-HWY_EXPORT(reduce_rows);
-
-namespace {
-
-Buffer<RowHash> encrypt_words(const RowHashKey& key, const Buffer<RowWord>& words) {
-  static_assert(sizeof(RowWord) == sizeof(RowHash));
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
-                                                                                EVP_CIPHER_CTX_free);
-  Buffer<RowHash> blocks(words.size());
-  auto size = static_cast<int>(words.size() * sizeof(RowWord));
-  if (!context ||
-      EVP_EncryptInit(context.get(), EVP_aes_128_ecb(), reinterpret_cast<const unsigned char*>(key.data()),
-                      nullptr) != 1 ||
-      EVP_EncryptUpdate(context.get(), reinterpret_cast<unsigned char*>(blocks.data()), &size,
-                        reinterpret_cast<const unsigned char*>(words.data()), size) != 1) {
-    throw std::runtime_error("OpenSSL cannot encrypt with AES-128");
-  }
-  return blocks;
-}
-
-RowHash hash_words(const RowHashKey& key, const Buffer<RowWord>& words) {
-  RowHash hash;
-  for (const RowHash& block : encrypt_words(key, words)) hash += block;
-  return hash;
-}
-
-}  // namespace
 
 RowHashKey generate_row_hash_key() {
   RowHashKey key;
@@ -81,26 +11,4 @@ RowHashKey generate_row_hash_key() {
   return key;
 }
 
-RowHasher::RowHasher(const RowHashKey& key, std::uint32_t symbol_count) : key_(key) {
-  static_assert(sizeof(RowHash) == kRowWordCount * sizeof(std::uint32_t));
-  Buffer<RowWord> counters;
-  for (std::uint32_t index = 0; index <= symbol_count; ++index) counters.push_back({kNoState, index, 0});
-  coefficients_ = encrypt_words(key, counters).reinterpret_as<std::uint32_t>();
-}
-
-RowHash RowHasher::hash_table(std::span<const StateId> states, std::span<const std::uint32_t> table) const {
-  Buffer<RowWord> words(states.size() * kRowWordCount);
-  HWY_DYNAMIC_DISPATCH(reduce_rows)(states.data(), table, coefficients_, words.data());
-  return hash_words(key_, words);
-}
-
-RowHash RowHasher::hash_states(std::span<const StateId> states) const {
-  Buffer<RowWord> words(states.size());
-  std::ranges::transform(states, words.begin(), [](StateId state) {
-    return RowWord{state, kRowWordCount, 0};
-  });
-  return hash_words(key_, words);
-}
-
 }  // namespace dfamin
-#endif

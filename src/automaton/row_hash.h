@@ -1,6 +1,6 @@
 // The identity of rows: a keyed 128-bit hash that adds up over disjoint ranges of states.
 //
-// Each row is reduced to four words, each the sum of its values times secret 32-bit coefficients. Two
+// Each row is reduced to four words, each the sum of its 32-bit words times secret 32-bit coefficients. Two
 // different rows agree in a word with a probability of at most 2^-32. The hash is the sum of AES(state, word
 // index, word) over all words. So rows that were chosen without knowledge of the key have the hash of other
 // rows with a probability of about 2^-127, whatever their number, provided that AES is a pseudo-random
@@ -26,21 +26,5 @@ struct RowHash {
 };
 
 RowHashKey generate_row_hash_key();
-
-/// Thread-safe.
-class RowHasher {
- public:
-  RowHasher(const RowHashKey& key, std::uint32_t symbol_count);
-
-  /// `table` holds the row of each of `states` as in a table part: a label, then `symbol_count` targets.
-  RowHash hash_table(std::span<const StateId> states, std::span<const std::uint32_t> table) const;
-
-  /// A multiset hash of `states`.
-  RowHash hash_states(std::span<const StateId> states) const;
-
- private:
-  RowHashKey key_;
-  Buffer<std::uint32_t> coefficients_;  ///< For each word, one per column of the table.
-};
 
 }  // namespace dfamin

@@ -37,7 +37,9 @@ constexpr DigitSum get_digit_coefficient(std::uint64_t seed, std::uint32_t symbo
 }
 
 /// A *history* is a hash of a state's label and its digits so far.
-constexpr std::uint32_t start_history(std::uint64_t seed, Label label) { return mix_bits(~seed + label); }
+constexpr std::uint32_t start_history(std::uint64_t seed, Label label) {
+  return get_low_bits(mix_bits(~seed + label));
+}
 
 constexpr std::uint32_t compute_digit(std::uint32_t history, DigitSum sum) {
   return (sum % (1U << kDigitSumBits) + 0x9E370000) * (history | 1) >> (32 - kDigitBits);

@@ -10,25 +10,59 @@
 
 namespace dfamin {
 
-using StateId = std::uint32_t;
 /// A state or a count of states outside rows: in shapes, ranges, job records and the API.
-using StateNumber = StateId;
+using StateNumber = std::uint64_t;
 using Label = std::uint32_t;
+/// A number of states of one rank, and an offset within a chunk or a piece. rows/ids.h has the other types.
+using LocalCount = std::uint32_t;
+using RowOffset = std::uint32_t;
 
-inline constexpr StateId kNoState = std::numeric_limits<StateId>::max();
-inline constexpr StateId kMaxStateCount = kNoState - 1;
-/// Greater than every state and every state count.
-inline constexpr StateNumber kStateNumberLimit = kNoState;
+/// The bits of a state in rows, files and the engine.
+enum class IdWidth : std::uint8_t { k32 = 32, k64 = 64 };
+
+constexpr std::size_t get_id_bytes(IdWidth width) { return static_cast<std::size_t>(width) / 8; }
+
+constexpr StateNumber get_max_state_count(IdWidth width) {
+  return width == IdWidth::k32 ? UINT32_MAX - 1 : StateNumber{1} << 40;
+}
+
+/// Returns the narrowest width for an automaton of `state_count` states, but at least `min_width`.
+constexpr IdWidth get_id_width(StateNumber state_count, IdWidth min_width = IdWidth::k32) {
+  return state_count <= get_max_state_count(IdWidth::k32) ? min_width : IdWidth::k64;
+}
+
+/// The largest automaton that is minimized. The error bounds of the verifier hold only up to here, and the
+/// engine is not ready for more (journal/id-widths.md).
+inline constexpr StateNumber kMaxJobStateCount = get_max_state_count(IdWidth::k32);
+/// Greater than every state and every state count. Releases before 0.5.0 read only its low 32 bits.
+inline constexpr StateNumber kStateNumberLimit = 2 * get_max_state_count(IdWidth::k64) - 1;
 inline constexpr std::uint32_t kMaxSymbolCount = 4096;
+
+/// Throws std::overflow_error.
+[[noreturn, gnu::cold]] void throw_narrowing_error(std::uint64_t value, std::uint64_t max_value);
 
 /// The header fields that all parts of an automaton share.
 struct Shape {
-  StateId state_count = 0;
+  StateNumber state_count = 0;
   std::uint32_t symbol_count = 0;
-  StateId start_state = 0;
+  StateNumber start_state = 0;
 
   bool operator==(const Shape&) const = default;
 };
+
+struct StateRange {
+  StateNumber first_state = 0;
+  StateNumber row_count = 0;
+
+  StateNumber get_end_state() const { return first_state + row_count; }
+  bool contains_state(StateNumber state) const { return state - first_state < row_count; }
+  bool operator==(const StateRange&) const = default;
+};
+
+/// The bytes of a label and `symbol_count` targets.
+constexpr std::size_t get_table_row_size(std::uint32_t symbol_count, IdWidth width) {
+  return sizeof(Label) + symbol_count * get_id_bytes(width);
+}
 
 inline constexpr unsigned kMaxChunkBits = 12;
 
@@ -41,30 +75,31 @@ constexpr unsigned get_chunk_bits(const Shape& shape) {
 }
 
 /// The uncompressed rows of consecutive states.
-struct DenseRows {
+template <typename Id>
+struct BasicDenseRows {
   std::uint32_t symbol_count = 0;
-  Buffer<Label> labels;     ///< One per row.
-  Buffer<StateId> targets;  ///< `symbol_count` per row.
+  Buffer<Label> labels;  ///< One per row.
+  Buffer<Id> targets;    ///< `symbol_count` per row.
 
   std::size_t get_row_count() const { return labels.size(); }
-  std::span<const StateId> get_row(std::size_t row) const {
+  std::span<const Id> get_row(std::size_t row) const {
     return {targets.data() + row * symbol_count, symbol_count};
   }
-  std::span<StateId> get_row(std::size_t row) { return {targets.data() + row * symbol_count, symbol_count}; }
+  std::span<Id> get_row(std::size_t row) { return {targets.data() + row * symbol_count, symbol_count}; }
   /// Covers the first 64 targets. The processor's own prefetcher follows a longer row.
   void prefetch_row(std::size_t row) const {
-    constexpr std::uint32_t kTargetsPerLine = 16;
-    for (std::uint32_t symbol = 0; symbol <= 4 * kTargetsPerLine; symbol += kTargetsPerLine)
+    constexpr std::uint32_t kTargetsPerLine = 64 / sizeof(Id);
+    for (std::uint32_t symbol = 0; symbol <= 64; symbol += kTargetsPerLine)
       __builtin_prefetch(&get_row(row)[std::min(symbol, symbol_count - 1)]);
   }
-  DenseRows copy_rows(std::size_t first_row, std::size_t row_count) const {
+  BasicDenseRows copy_rows(std::size_t first_row, std::size_t row_count) const {
     return {symbol_count, Buffer<Label>(std::span(labels).subspan(first_row, row_count)),
-            Buffer<StateId>(std::span(targets).subspan(first_row * symbol_count, row_count * symbol_count))};
+            Buffer<Id>(std::span(targets).subspan(first_row * symbol_count, row_count * symbol_count))};
   }
-  /// Returns rows as in a table part: each is a label and `symbol_count` targets.
-  Buffer<std::uint32_t> copy_table(std::size_t first_row, std::size_t row_count) const {
-    Buffer<std::uint32_t> table(row_count * (1 + symbol_count));
-    std::uint32_t* word = table.data();
+  /// Returns a label and `symbol_count` targets for each row.
+  Buffer<Id> copy_table(std::size_t first_row, std::size_t row_count) const {
+    Buffer<Id> table(row_count * (1 + symbol_count));
+    Id* word = table.data();
     for (std::size_t row = first_row; row < first_row + row_count; ++row) {
       *word++ = labels[row];
       word = std::copy_n(get_row(row).data(), symbol_count, word);
@@ -77,15 +112,32 @@ struct DenseRows {
     labels.resize(row_count);
     targets.resize(row_count * symbol_count);
   }
-  bool operator==(const DenseRows&) const = default;
+  bool operator==(const BasicDenseRows&) const = default;
 };
+
+/// Requires that all targets fit `Id`.
+template <typename Id, typename SourceId>
+BasicDenseRows<Id> convert_rows(BasicDenseRows<SourceId> rows) {
+  if constexpr (std::is_same_v<Id, SourceId>) {
+    return rows;
+  } else {
+    Buffer<Id> targets(rows.targets.size());
+    std::ranges::transform(rows.targets, targets.begin(),
+                           [](SourceId target) { return static_cast<Id>(target); });
+    return {rows.symbol_count, std::move(rows.labels), std::move(targets)};
+  }
+}
 
 /// A whole automaton in memory, for text formats and tests.
-struct Automaton {
+template <typename Id>
+struct BasicAutomaton {
   Shape shape;
-  DenseRows rows;
+  BasicDenseRows<Id> rows;
 
-  bool operator==(const Automaton&) const = default;
+  bool operator==(const BasicAutomaton&) const = default;
 };
+
+using DenseRows32 = BasicDenseRows<std::uint32_t>;
+using Automaton32 = BasicAutomaton<std::uint32_t>;
 
 }  // namespace dfamin

@@ -2,9 +2,14 @@
 
 #include <cstdint>
 
+#include "base/bits.h"
+
 namespace dfamin {
 
-__extension__ using Uint128 = unsigned __int128;
+/// Returns a word to hash for a pair of values of up to 40 bits. Values of 32 bits become its halves.
+constexpr std::uint64_t fold_pair(std::uint64_t high, std::uint64_t low) {
+  return (high << 32 | get_low_bits(low)) ^ (high >> 32 << 32 | low >> 32) * 0x9E3779B97F4A7C15;
+}
 
 /// The SplitMix64 step: a bijection in which every input bit affects every output bit.
 constexpr std::uint64_t mix_bits(std::uint64_t value) {

@@ -1,5 +1,6 @@
 #include "checkpoint/checkpoint.h"
 
+#include "automaton/stored_numbers.h"
 #include "base/format_version.h"
 #include "base/record_codec.h"
 #include "base/serialization.h"
@@ -9,7 +10,9 @@ namespace {
 
 /// Raise it with any change to the fields or to the meaning of what they name. A job that has a checkpoint of
 /// an unreadable version recomputes from its input.
-constexpr FormatVersion kCheckpointFormat{"checkpoint", 8, 6};
+constexpr FormatVersion kCheckpointFormat{"checkpoint", 9, 6};
+/// Of a job with 32-bit IDs. Version 9 has the same fields, with 64-bit state numbers.
+constexpr std::uint32_t kId32Version = 8;
 
 /// Calls `visit` on every field but the jumps, in the stored order.
 void visit_fields(auto& checkpoint, std::uint32_t version, auto visit) {
@@ -79,13 +82,20 @@ std::vector<SegmentRef> list_log_segments(SegmentStore& store, const Checkpoint&
 Bytes encode_checkpoint(const Checkpoint& checkpoint) {
   ByteWriter writer;
   const auto write_field = [&]<typename Field>(const Field& field) {
-    if constexpr (Serializable<Field>) {
+    if constexpr (std::is_same_v<Field, Shape>) {
+      write_shape(writer, field, checkpoint.id_width);
+    } else if constexpr (std::is_same_v<Field, Dataset>) {
+      write_dataset(writer, field, checkpoint.id_width);
+    } else if constexpr (std::is_same_v<Field, std::vector<StateNumber>>) {
+      writer.write_value<std::uint64_t>(field.size());
+      for (const StateNumber number : field) write_number(writer, number, checkpoint.id_width);
+    } else if constexpr (Serializable<Field>) {
       writer.write_value(field);
     } else {
       writer.write_array(field);
     }
   };
-  writer.write_value(kCheckpointFormat.current);
+  writer.write_value(checkpoint.id_width == IdWidth::k32 ? kId32Version : kCheckpointFormat.current);
   visit_fields(checkpoint, kCheckpointFormat.current, write_field);
   writer.write_value<std::uint64_t>(checkpoint.quotient.jumps.size());
   visit_jumps(checkpoint.quotient.jumps, write_field);
@@ -94,16 +104,23 @@ Bytes encode_checkpoint(const Checkpoint& checkpoint) {
 
 Checkpoint decode_checkpoint(ByteSpan encoded) {
   ByteReader reader(encoded);
+  const std::uint32_t version = kCheckpointFormat.require_readable(reader.read_value<std::uint32_t>());
+  const IdWidth width = version <= kId32Version ? IdWidth::k32 : IdWidth::k64;
   const auto read_field = [&]<typename Field>(Field& field) {
-    if constexpr (Serializable<Field>) {
+    if constexpr (std::is_same_v<Field, Shape>) {
+      field = read_shape(reader, width);
+    } else if constexpr (std::is_same_v<Field, Dataset>) {
+      field = read_dataset(reader, width);
+    } else if constexpr (std::is_same_v<Field, std::vector<StateNumber>>) {
+      for (auto count = reader.read_value<std::uint64_t>(); count > 0; --count)
+        field.push_back(read_number(reader, width));
+    } else if constexpr (Serializable<Field>) {
       field = reader.read_value<Field>();
     } else {
       field = reader.read_array<Field>();
     }
   };
-  const auto version = reader.read_value<std::uint32_t>();
-  kCheckpointFormat.require_readable(version);
-  Checkpoint checkpoint;
+  Checkpoint checkpoint{.id_width = width};
   visit_fields(checkpoint, version, read_field);
   const auto jump_count = reader.read_value<std::uint64_t>();
   if (checkpoint.progress.phase > Phase::kDone || jump_count > reader.get_remaining().size()) {

@@ -62,7 +62,7 @@ struct BatchSchedule {
 /// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.
 struct Checkpoint {
   /// The lowest block that was born in `round` or later. Requires `round` <= `progress.round`.
-  StateId get_first_block(std::uint32_t round) const { return round == 0 ? 1 : block_counts[round - 1]; }
+  StateNumber get_first_block(std::uint32_t round) const { return round == 0 ? 1 : block_counts[round - 1]; }
 
   /// `progress` as users see it: its `round` also counts the hash rounds, which precede round 0.
   Progress get_reported_progress() const {
@@ -73,12 +73,13 @@ struct Checkpoint {
 
   StoredAutomaton input;
   std::uint64_t input_checksum = 0;  ///< The transition checksum, computed from the user's files.
+  IdWidth id_width = IdWidth::k32;   ///< Of the engine, and so of the records in its datasets and its log.
   Renumbering renumbering;
 
   Progress progress;
   std::vector<LogSegment> log;
   std::vector<SegmentRef> log_indexes;      ///< Segments that list the LogSegments of older rounds.
-  std::vector<StateId> block_counts;        ///< After each finished round.
+  std::vector<StateNumber> block_counts;    ///< After each finished round.
   std::uint32_t next_jump_check_round = 0;  ///< A function of the input alone.
   JumpProgress jump_progress;
   BatchSchedule batch_schedule;
@@ -89,8 +90,8 @@ struct Checkpoint {
   std::uint64_t digest = 0;  ///< Of the verified output, in Phase::kDone.
   Dataset row_index;         ///< In Phase::kDone, if the store is remote. See engine/result_index.h.
   Dataset state_map_index;
-  StateId reachable_state_count = 0;   ///< In Phase::kDone. Not encoded: the job record keeps it.
-  std::uint64_t state_map_digest = 0;  ///< The sum over its verified pieces, in Phase::kDone. Not encoded.
+  StateNumber reachable_state_count = 0;  ///< In Phase::kDone. Not encoded: the job record keeps it.
+  std::uint64_t state_map_digest = 0;     ///< The sum over its verified pieces, in Phase::kDone. Not encoded.
 };
 
 /// Returns the segments of all its fields of type Dataset.

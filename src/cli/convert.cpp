@@ -2,12 +2,11 @@
 #include <nlohmann/json.hpp>
 
 #include "automaton/digest.h"
-#include "automaton/part_reader.h"
-#include "automaton/row_codec.h"
 #include "cli/local_commands.h"
 #include "interchange/automaton_writer.h"
 #include "interchange/companion_tables.h"
 #include "interchange/output_path.h"
+#include "rows/dispatch.h"
 
 namespace dfamin {
 namespace {
@@ -25,17 +24,9 @@ void run_convert(const ConvertOptions& options) {
   validate_output_paths({options.output}, text, input.files);
   AutomatonWriter writer(options.output, shape, {0, shape.state_count}, options.thread_count, text);
   std::uint64_t digest = digest_shape(shape);
-  const auto encode_piece = [](const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
-    piece.digest = digest_rows(piece.range.first_state, rows);
-    pack_rows(rows, packed);
-    piece.encoded = encode_rows(packed, /*compress=*/false);
-  };
   for (const Part& part : input.parts) {
-    read_part(part, {options.thread_count}, encode_piece, [&](InputPiece piece) {
-      digest += piece.digest;
-      writer.add_piece(
-          {piece.range.first_state, piece.range.row_count, share_bytes(std::move(piece.encoded))});
-    });
+    digest += get_row_operations(shape).read_part_pieces(
+        part, {options.thread_count}, [&](const Piece& piece) { writer.add_piece(piece); });
   }
   writer.commit_file(digest);
   nlohmann::ordered_json report = describe_input(input);

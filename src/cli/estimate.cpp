@@ -1,10 +1,10 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
-#include "automaton/input_segment.h"
 #include "cli/local_commands.h"
-#include "engine/run_count.h"
+#include "engine/engine.h"
 #include "job/scheduler/sizing.h"
+#include "rows/dispatch.h"
 
 namespace dfamin {
 namespace {
@@ -19,17 +19,20 @@ struct EstimateOptions : InputOptions {
 void run_estimate(const EstimateOptions& options) {
   const Input input = open_input(options.inputs, options.text);
   const Shape shape = input.parts[0].shape;
+  validate_job_size(input.parts[0]);
   std::uint64_t row_count = 0;
   InputStatistics statistics{shape};
   for (const Part& part : input.parts) {
-    read_input_segments(part, {options.thread_count}, [&](const InputSegment& segment) {
-      row_count += segment.summary.range.row_count;
-      statistics.is_permuted |= segment.summary.permuted_piece_count > 0;
-      statistics.patch_count += segment.summary.patch_count;
-      statistics.run_count += estimate_run_count(segment.content, shape);
-      statistics.extra_patch_count += estimate_extra_patch_count(segment.content, shape);
-      statistics.input_bytes += segment.content.size();
-    });
+    get_row_operations(shape).read_input_segments(
+        part, {options.thread_count}, [&](const InputSegment& segment) {
+          row_count += segment.summary.range.row_count;
+          statistics.is_permuted |= segment.summary.permuted_piece_count > 0;
+          statistics.patch_count += segment.summary.patch_count;
+          statistics.run_count += get_engine_operations(shape).estimate_run_count(segment.content, shape);
+          statistics.extra_patch_count +=
+              get_engine_operations(shape).estimate_extra_patch_count(segment.content, shape);
+          statistics.input_bytes += segment.content.size();
+        });
   }
   if (row_count == 0) throw InvalidInputError("the parts have 0 rows, expected a sample of at least 1");
   const double factor = shape.state_count / static_cast<double>(row_count);

@@ -2,8 +2,8 @@
 #include <nlohmann/json.hpp>
 
 #include "automaton/digest.h"
-#include "automaton/part_reader.h"
 #include "cli/local_commands.h"
+#include "rows/dispatch.h"
 
 namespace dfamin {
 namespace {
@@ -18,13 +18,8 @@ void run_info(const InputOptions& options) {
   if (!is_partial) validate_coverage(input.parts);
   std::uint64_t digest =
       !is_partial || (range.first_state == 0 && range.row_count > 0) ? digest_shape(shape) : 0;
-  const auto digest_piece = [](const DenseRows& rows, PackedRows& /*scratch*/, InputPiece& piece) {
-    piece.digest = digest_rows(piece.range.first_state, rows);
-  };
-  for (const Part& part : input.parts) {
-    read_part(part, {options.thread_count}, digest_piece,
-              [&](const InputPiece& piece) { digest += piece.digest; });
-  }
+  for (const Part& part : input.parts)
+    digest += get_row_operations(shape).digest_part(part, {options.thread_count});
   nlohmann::ordered_json report = describe_input(input);
   report.update({{"start_state", shape.start_state}, {"part_count", input.parts.size()}});
   if (is_partial) report.update({{"first_state", range.first_state}, {"row_count", range.row_count}});

@@ -5,8 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "automaton/digest.h"
-#include "automaton/input_segment.h"
-#include "automaton/stored_automaton.h"
 #include "base/clock.h"
 #include "base/machine.h"
 #include "base/memory_store.h"
@@ -17,6 +15,8 @@
 #include "engine/local_engine.h"
 #include "interchange/att.h"
 #include "interchange/companion_tables.h"
+#include "rows/dispatch.h"
+#include "rows/stored_automaton.h"
 
 namespace dfamin {
 namespace {
@@ -24,6 +24,7 @@ namespace {
 struct MinimizeOptions : InputOptions {
   OutputPaths paths;
   RefineOptions refine;
+  IdWidth min_id_width = IdWidth::k32;
 };
 
 /// Sums the wall time of each phase, and logs the progress of long runs.
@@ -78,21 +79,23 @@ void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
   repair_companions(options.paths.output);  // It may be the input.
   const Input input = open_automaton(options.inputs, options.text);
+  validate_job_size(input.parts[0]);
   const TextOptions text = make_output_options(input, options.text);
   validate_output_paths(options.paths, text, input.files);
   validate_state_map(options.paths, text, input.parts[0].shape.start_state);
   const unsigned thread_count = choose_thread_count(input.parts[0].shape, options.thread_count);
   MemoryStore store;
-  const StoredInput stored = store_parts(store, input.parts, {thread_count});
+  const StoredInput stored =
+      get_row_operations(input.parts[0].shape).store_parts(store, input.parts, {thread_count});
   ResultWriter writer(store, options.paths, thread_count, text);
   const auto report_progress = [&](const Progress& progress) {
     timer.report_progress(progress);
     writer.reserve_states(progress.block_count, stored.automaton.shape.symbol_count);
   };
   const auto report_quotient = [&](const Checkpoint& checkpoint) { writer.start_writing(checkpoint); };
-  const auto [result, attempt] =
-      minimize_in_process(store, stored.automaton, stored.checksum, thread_count, options.refine,
-                          {report_progress, report_quotient, select_thread_arena, log_retry});
+  const auto [result, attempt] = minimize_in_process(
+      store, stored.automaton, stored.checksum, thread_count, options.refine,
+      {report_progress, report_quotient, select_thread_arena, log_retry}, options.min_id_width);
   timer.start_phase("write");
   writer.commit_files(result);
   timer.start_phase(get_phase_name(Phase::kDone));
@@ -106,6 +109,7 @@ void run_minimize(const MinimizeOptions& options) {
                  {"minimal_state_count", result.quotient.output.shape.state_count},
                  {"digest", format_digest(result.digest)},
                  {"numbering_digest", format_digest(result.progress.numbering_digest)},
+                 {"id_bits", result.id_width},
                  {"is_renumbered", result.renumbering.stage == RenumberingStage::kRestored}});
   if (input.is_att()) {
     report["trimmed_state_count"] = count_trimmed_states(load_automaton(store, result.quotient.output));
@@ -121,6 +125,7 @@ void add_minimize_command(CLI::App& app) {
   add_input_options(*command, *options);
   add_output_options(*command, options->paths);
   add_jumps_option(*command, options->refine.jump_mode);
+  add_id_bits_option(*command, options->min_id_width);
   command->callback([options] { run_minimize(*options); });
 }
 

@@ -1,5 +1,7 @@
 #include "cli/result_writer.h"
 
+#include "automaton/part.h"
+
 namespace dfamin {
 namespace {
 
@@ -23,7 +25,8 @@ ResultWriter::ResultWriter(SegmentStore& store, OutputPaths paths, unsigned thre
 }
 
 void ResultWriter::reserve_states(std::uint64_t state_count, std::uint32_t symbol_count) {
-  if (reserver_) reserver_->request_size(state_count * (sizeof(Label) + symbol_count * sizeof(StateId)));
+  if (reserver_)
+    reserver_->request_size(state_count * get_table_row_size(symbol_count, get_id_width(state_count)));
 }
 
 void ResultWriter::start_writing(const Checkpoint& checkpoint) {
@@ -51,8 +54,8 @@ ResultWriter::PendingFiles ResultWriter::write_files(const Checkpoint& checkpoin
                                                        text_options_, std::move(reserved_file))};
   visit_pieces(store_, output.rows, [&](const Piece& piece) { files.automaton->add_piece(piece); });
   if (!paths_.state_map.empty()) {
-    files.state_map =
-        std::make_unique<StateMapWriter>(paths_.state_map, StateRange{0, checkpoint.input.shape.state_count});
+    files.state_map = std::make_unique<StateMapWriter>(paths_.state_map, checkpoint.input.shape.state_count,
+                                                       StateRange{0, checkpoint.input.shape.state_count});
     visit_pieces(store_, checkpoint.quotient.state_map,
                  [&](const Piece& piece) { files.state_map->add_piece(piece); });
   }

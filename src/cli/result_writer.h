@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "automaton/state_map_writer.h"
 #include "base/space_reserver.h"
 #include "checkpoint/checkpoint.h"
 #include "interchange/automaton_writer.h"

@@ -26,6 +26,14 @@ void add_jumps_option(CLI::App& command, JumpMode& jump_mode) {
       ->check(CLI::IsMember(get_jump_modes()));
 }
 
+void add_id_bits_option(CLI::App& command, IdWidth& min_id_width) {
+  command
+      .add_option_function<unsigned>(
+          "--id-bits", [&min_id_width](unsigned bits) { min_id_width = static_cast<IdWidth>(bits); },
+          "Bits of a state in the engine (default: 32); 64 gives the same result, and is for tests")
+      ->check(CLI::IsMember({32U, 64U}));
+}
+
 void add_text_options(CLI::App& command, TextOptions& options) {
   static const std::map<std::string, AttDialect> kDialects = {
       {"openfst", AttDialect::kOpenFst},

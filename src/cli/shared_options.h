@@ -15,6 +15,8 @@ void add_thread_option(CLI::App& command, unsigned& thread_count);
 
 void add_jumps_option(CLI::App& command, JumpMode& jump_mode);
 
+void add_id_bits_option(CLI::App& command, IdWidth& min_id_width);
+
 /// Adds `--att-dialect` and `--symbol-table`.
 void add_text_options(CLI::App& command, TextOptions& options);
 

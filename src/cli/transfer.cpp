@@ -246,6 +246,7 @@ void add_submit_command(CLI::App& app) {
                   "A job runs before those of lower priority, and interrupts them")
       ->capture_default_str();
   add_jumps_option(command, options.submission.jump_mode);
+  add_id_bits_option(command, options.submission.min_id_width);
 }
 
 void add_download_command(CLI::App& app) {

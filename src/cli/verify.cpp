@@ -3,14 +3,14 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
-#include "automaton/digest.h"
-#include "automaton/part_reader.h"
 #include "cli/local_commands.h"
 #include "engine/result_check.h"
 #include "interchange/att.h"
 #include "interchange/input_files.h"
 #include "interchange/line_reader.h"
 #include "interchange/symbol_table.h"
+#include "rows/row_digest.h"
+#include "rows/stored_automaton.h"
 
 namespace dfamin {
 namespace {
@@ -96,7 +96,7 @@ void run_verify(const VerifyOptions& options) {
       {"verified", true},
       {"numbering_checked", check.should_check_numbering},
       {"minimal_state_count", result.shape.state_count},
-      {"digest", format_digest(digest_shape(result.shape) + digest_rows(0, result.rows))}};
+      {"digest", format_digest(digest_shape(result.shape) + digest_rows(result.shape, 0, result.rows))}};
   const std::optional fault = find_result_fault(std::move(original), std::move(result), check);
   if (fault) report_fault(*fault, input, options.is_json);
   print_report(report, options.is_json);

@@ -3,9 +3,12 @@
 #include <fmt/core.h>
 
 #include "automaton/digest.h"
-#include "automaton/row_codec.h"
+#include "automaton/output_windows.h"
+#include "automaton/piece_form.h"
+#include "automaton/state_map_writer.h"
 #include "base/program_version.h"
 #include "interchange/automaton_writer.h"
+#include "rows/dispatch.h"
 
 namespace dfamin {
 namespace {
@@ -44,8 +47,10 @@ void fetch_pieces(ApiClient& client, const JobResult& result, ResultDataset data
           consume(piece);
         }
       });
-  const std::size_t words_per_state = dataset == ResultDataset::kRows ? result.shape.symbol_count + 1 : 1;
-  const StateNumber window_size = kWindowBytes / (words_per_state * sizeof(StateId));
+  const IdWidth width = get_id_width(result.input_state_count);
+  const StateNumber window_size =
+      kWindowBytes / (dataset == ResultDataset::kRows ? get_table_row_size(result.shape.symbol_count, width)
+                                                      : get_id_bytes(width));
   for (StateNumber state = range.first_state; state < range.get_end_state();) {
     const StateRange window{state, std::min(window_size, range.get_end_state() - state)};
     requests.submit_task(
@@ -53,25 +58,6 @@ void fetch_pieces(ApiClient& client, const JobResult& result, ResultDataset data
     state = window.get_end_state();
   }
   requests.drain_results();
-}
-
-/// Returns the verifier's digest of `piece`, less that of its rows outside of `range`.
-std::uint64_t clip_digest(const ResultPiece& piece, StateRange range, std::uint32_t symbol_count,
-                          DigestFormula formula) {
-  if (piece.first_state >= range.first_state && piece.first_state + piece.row_count <= range.get_end_state())
-    return piece.digest;
-  PackedRows packed;
-  DenseRows rows;
-  decode_rows(piece.encoded.bytes, symbol_count, packed);
-  unpack_rows(packed, rows);
-  std::uint64_t digest = piece.digest;
-  for (StateNumber row = 0; row < rows.get_row_count(); ++row) {
-    const StateNumber state = piece.first_state + row;
-    if (state >= range.first_state && state < range.get_end_state()) continue;
-    digest -=
-        digest_rows(state, {symbol_count, {rows.labels[row]}, Buffer<StateId>(rows.get_row(row))}, formula);
-  }
-  return digest;
 }
 
 /// Returns nothing if the pieces of `range` are not permuted.
@@ -111,7 +97,7 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
   std::optional<StateMapWriter> map_writer;
   if (!options.state_map_path.empty()) {
     const StateRange input_range = select_part_range(options.part_selector, result.input_state_count);
-    map_writer.emplace(options.state_map_path, input_range);
+    map_writer.emplace(options.state_map_path, result.input_state_count, input_range);
     std::uint64_t map_digest = 0;
     fetch_pieces(client, result, ResultDataset::kStateMap, input_range, [&](const ResultPiece& piece) {
       map_digest += piece.digest;
@@ -124,8 +110,10 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
   const StateRange positions = windows ? windows->extend_range(range) : range;
   fetch_pieces(client, result, ResultDataset::kRows, positions, [&](const ResultPiece& piece) {
     part_writer.add_piece(piece);
-    range_digest +=
-        windows ? piece.digest : clip_digest(piece, range, result.shape.symbol_count, result.digest_formula);
+    range_digest += piece.digest;
+    if (!windows)
+      range_digest -= get_row_operations(result.shape)
+                          .digest_excluded_rows(result.shape, piece, range, result.digest_formula);
     observe(std::uint64_t{piece.row_count} * range.row_count / positions.row_count);
   });
   range_digest -= part_writer.get_skipped_digest();

@@ -7,9 +7,9 @@
 
 #include "api/part_ranges.h"
 #include "automaton/digest.h"
-#include "automaton/input_segment.h"
 #include "base/machine.h"
 #include "client/upload_check.h"
+#include "rows/dispatch.h"
 
 namespace dfamin {
 namespace {
@@ -40,7 +40,7 @@ class Uploader {
     const PartRange range = get_part_range(part);
     ReadOptions options{thread_count};
     options.sort_memory_bytes = std::min(options.sort_memory_bytes, sort_memory_limit_);
-    read_input_segments(part, options, [&](InputSegment segment) {
+    get_row_operations(part.shape).read_input_segments(part, options, [&](InputSegment segment) {
       if (!parts_.empty() && segment.summary.range == part.range &&
           segment.content.size() <= kMaxSmallPartBytes)
         return add_small_part(range, segment);
@@ -116,7 +116,8 @@ class Uploader {
 
   void add_small_part(const PartRange& range, const InputSegment& segment) {
     const ValidSegment valid =
-        validate_input_segment(segment.content, range.shape, hash_key_, digest_formula_);
+        get_row_operations(range.shape)
+            .validate_input_segment(segment.content, range.shape, hash_key_, digest_formula_);
     const bool is_stored = check_.is_stored(range);
     if (is_stored || range.first_state != group_.range.get_end_state() || group_builder_.is_full() ||
         group_.members.size() == kMaxMemberCount)
@@ -149,7 +150,8 @@ class Uploader {
     const std::size_t size = segment.content.size();
     if (is_stored || !session.receipts.empty()) {
       const ValidSegment valid =
-          validate_input_segment(segment.content, part.shape, session.hash_key, session.digest_formula);
+          get_row_operations(part.shape)
+              .validate_input_segment(segment.content, part.shape, session.hash_key, session.digest_formula);
       if (is_stored) return {part_index, size, false, make_tokenless_receipt(valid)};
       for (const SegmentReceipt& receipt : session.receipts) {
         if (receipt.first_state == range.first_state && receipt.end_state == range.get_end_state() &&

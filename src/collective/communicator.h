@@ -16,7 +16,7 @@ namespace dfamin {
 using Rank = std::uint32_t;
 
 /// Counters that an exchange delivers from every rank to every rank. Zero and small values cost least.
-using Summary = std::array<std::uint32_t, 4>;
+using Summary = std::array<std::uint64_t, 4>;
 
 struct ExchangeOptions {
   Summary summary{};

@@ -52,7 +52,7 @@ void decode_summaries(ByteSpan encoded, std::span<Summary> summaries) {
     if (reader.get_remaining().empty()) return;
     const unsigned mask = reader.read_value<std::uint8_t>();
     for (std::size_t index = 0; index < summary.size(); ++index) {
-      if ((mask >> index & 1U) != 0) summary[index] = read_index(reader, std::uint64_t{1} << 32);
+      if ((mask >> index & 1U) != 0) summary[index] = read_varint(reader);
     }
   }
   if (!reader.get_remaining().empty()) throw CorruptDataError("encoded summaries have trailing bytes");

@@ -32,8 +32,8 @@ class CallbackSink final : public ProgressSink {
 
 LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& input,
                                 std::uint64_t input_checksum, unsigned thread_count, RefineOptions options,
-                                const LocalObserver& observer) {
-  const std::uint64_t transition_count = std::uint64_t{input.shape.state_count} * input.shape.symbol_count;
+                                const LocalObserver& observer, IdWidth min_id_width) {
+  const std::uint64_t transition_count = input.shape.state_count * input.shape.symbol_count;
   const auto rank_count = static_cast<Rank>(std::clamp<std::uint64_t>(
       transition_count / kMinTransitionsPerRank, 1, std::clamp<Rank>(thread_count, 1, kMaxRankCount)));
   const Placement placement(input.shape, rank_count);
@@ -43,11 +43,13 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
           rank_count,
           [&](Communicator& communicator) {
             if (observer.prepare_thread) observer.prepare_thread(communicator.get_rank());
-            const Shard shard(communicator, store, placement, kInProcessProfile);
-            CallbackSink sink(shard.rank == 0 ? observer : LocalObserver{});
-            Checkpoint checkpoint =
-                run_engine(shard, {input, input_checksum}, options, sink, *create_shard_cache());
-            if (shard.rank == 0) result.checkpoint = std::move(checkpoint);
+            const bool is_root = communicator.get_rank() == 0;
+            CallbackSink sink(is_root ? observer : LocalObserver{});
+            Checkpoint checkpoint = get_engine_operations(input.shape, min_id_width)
+                                        .create_engine()
+                                        ->run_epoch({communicator, store, placement, kInProcessProfile},
+                                                    {input, input_checksum}, options, sink);
+            if (is_root) result.checkpoint = std::move(checkpoint);
           },
           observer.stop_token);
       return result;

@@ -30,6 +30,6 @@ struct LocalObserver {
 /// gets another attempt with the next seed. That of the last of kMaxSeedCount throws VerificationError.
 LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& input,
                                 std::uint64_t input_checksum, unsigned thread_count, RefineOptions options,
-                                const LocalObserver& observer = {});
+                                const LocalObserver& observer = {}, IdWidth min_id_width = IdWidth::k32);
 
 }  // namespace dfamin

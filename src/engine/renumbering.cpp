@@ -5,7 +5,7 @@
 #include "renumber/user_result.h"
 #include "verify/renumbering.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Stores the internal result, which is needed only until the job ends.
@@ -33,7 +33,7 @@ renumber::Context make_context(const Shard& shard, const RefineOptions& options)
   constexpr std::size_t kMinBatchCount = 4;
   const std::size_t row_count =
       std::min(options.batch_record_count * kTransitionsPerRecord / (shard.shape.symbol_count + 2),
-               shard.shape.state_count / (shard.rank_count * kMinBatchCount));
+               std::size_t{shard.shape.state_count} / (shard.rank_count * kMinBatchCount));
   // Pieces are expanded whole, so smaller batches would only take more exchanges.
   const std::size_t min_row_count = (std::size_t{1} << shard.chunk_bits) / 2;
   return {shard, std::max(row_count + 1, min_row_count), options.batch_record_count};
@@ -141,4 +141,4 @@ VerifiedResult minimize_with_renumbering(const Shard& shard, Checkpoint& checkpo
   return run.check_result();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -7,7 +7,7 @@
 #include "refine/options.h"
 #include "verify/verify.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Computes and verifies `checkpoint.quotient` for `checkpoint.input`, on a shard of that input.
 using Minimizer = absl::FunctionRef<VerifiedResult(const Shard&)>;
@@ -19,4 +19,4 @@ VerifiedResult minimize_with_renumbering(const Shard& shard, Checkpoint& checkpo
                                          const RefineOptions& options, ProgressSink& sink,
                                          Minimizer minimize);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

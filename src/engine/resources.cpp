@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "automaton/row_order.h"
+#include "automaton/renumbering.h"
 
 namespace dfamin {
 namespace {
@@ -54,7 +54,7 @@ std::uint64_t estimate_max_row_bytes(const InputStatistics& input) {
 
 /// The job may renumber any large input.
 std::uint64_t estimate_max_storage(const InputStatistics& input) {
-  const StateId state_count = input.shape.state_count;
+  const StateNumber state_count = input.shape.state_count;
   return estimate_storage(state_count, estimate_max_row_bytes(input),
                           input.is_permuted || state_count >= kMinSortedStateCount);
 }

@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "automaton/digest.h"
-#include "automaton/stored_automaton.h"
 #include "base/memory_store.h"
 #include "engine/local_engine.h"
+#include "rows/row_digest.h"
+#include "rows/stored_automaton.h"
 
 namespace dfamin {
 namespace {
@@ -17,7 +17,7 @@ std::optional<Buffer<StateId>> derive_state_map(const Automaton& input, const Au
   constexpr std::size_t kPrefetchDistance = 8;
   Buffer<StateId> state_map(input.shape.state_count, kNoState);
   state_map[input.shape.start_state] = output.shape.start_state;
-  Buffer<StateId> queue{input.shape.start_state};
+  Buffer<StateId> queue{to_id(input.shape.start_state)};
   for (std::size_t index = 0; index < queue.size(); ++index) {
     const StateId later_state = queue[std::min(index + kPrefetchDistance, queue.size() - 1)];
     __builtin_prefetch(input.rows.get_row(later_state).data());

@@ -22,7 +22,7 @@ struct ResultCheckOptions {
 /// minimizing `input`. Minimality is proved by a verified minimization of `output`. The other checks follow
 /// from one exact walk of `input`, which shares no code with the minimizer. Frees each automaton after its
 /// last use.
-std::optional<ResultFault> find_result_fault(Automaton input, Automaton output,
+std::optional<ResultFault> find_result_fault(Automaton32 input, Automaton32 output,
                                              const ResultCheckOptions& options);
 
 }  // namespace dfamin

@@ -1,48 +1,24 @@
 #include "engine/result_index.h"
 
+#include "automaton/stored_numbers.h"
 #include "base/record_codec.h"
-#include "shard/shard_io.h"
 
 namespace dfamin {
-namespace {
 
-constexpr std::size_t kMaxEntriesPerSegment = 4096;
-
-/// Collective. Gives some ranks the pieces of a range of states each, in ascending order.
-Buffer<VerifiedPiece> sort_across_ranks(const Shard& shard, std::span<const VerifiedPiece> pieces,
-                                        StateId state_count) {
-  const std::uint64_t range_count = std::min<std::uint64_t>(
-      shard.placement.get_chunk_count() / kMaxEntriesPerSegment + 1, shard.rank_count);
-  Outbox<VerifiedPiece> outbox(shard.rank_count);
-  for (const VerifiedPiece& piece : pieces) {
-    const std::uint64_t range = piece.location.first_state * range_count / state_count;
-    outbox[range * shard.rank_count / range_count].push_back(piece);
+void add_index_piece(std::span<const VerifiedPiece> entries, DatasetWriter& writer) {
+  const StateNumber first_state = entries.front().location.first_state;
+  const StateNumber end_state = entries.back().location.first_state + entries.back().location.row_count;
+  ByteWriter records;
+  for (const auto& [location, digest] : entries) {
+    write_number(records, location.first_state, get_id_width(end_state));
+    write_number(records, location.row_count, get_id_width(end_state));
+    records.write_value(location.range);
+    records.write_value(digest);
   }
-  Buffer<VerifiedPiece> sorted = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
-  std::ranges::sort(sorted, {}, [](const VerifiedPiece& piece) { return piece.location.first_state; });
-  return sorted;
-}
-
-void start_index_writes(std::span<const VerifiedPiece> pieces, DatasetWriter& writer) {
-  for (std::size_t first = 0; first < pieces.size(); first += kMaxEntriesPerSegment) {
-    const auto entries = pieces.subspan(first, std::min(kMaxEntriesPerSegment, pieces.size() - first));
-    const StateId first_state = entries.front().location.first_state;
-    const PieceLocation& last = entries.back().location;
-    writer.add_piece(first_state, last.first_state + last.row_count - first_state, encode_records(entries));
-    writer.flush_segment();
-  }
-}
-
-}  // namespace
-
-void write_result_indexes(const Shard& shard, const VerifiedPieces& pieces, Checkpoint& checkpoint) {
-  DatasetWriter row_writer(shard.store, Retention::kResult);
-  DatasetWriter state_map_writer(shard.store, Retention::kResult);
-  start_index_writes(sort_across_ranks(shard, pieces.rows, checkpoint.quotient.output.shape.state_count),
-                     row_writer);
-  start_index_writes(sort_across_ranks(shard, pieces.state_map, shard.shape.state_count), state_map_writer);
-  collect_segments(shard, row_writer, checkpoint.row_index);
-  collect_segments(shard, state_map_writer, checkpoint.state_map_index);
+  const Bytes bytes = records.take_bytes();
+  writer.add_piece(first_state, end_state - first_state,
+                   encode_records(bytes, bytes.size() / entries.size() / sizeof(std::uint32_t)));
+  writer.flush_segment();
 }
 
 Buffer<VerifiedPiece> read_result_index(SegmentStore& store, std::span<const DatasetSegment> segments) {
@@ -50,8 +26,15 @@ Buffer<VerifiedPiece> read_result_index(SegmentStore& store, std::span<const Dat
   for (const DatasetSegment& segment : segments) ranges.push_back({segment.segment, 0, segment.segment.size});
   Buffer<VerifiedPiece> entries;
   for (const SharedBytes& content : store.read_ranges(ranges)) {
-    for (const Piece& piece : parse_segment(content))
-      entries.append(decode_records(piece.encoded.bytes).reinterpret_as<VerifiedPiece>());
+    for (const Piece& piece : parse_segment(content)) {
+      const IdWidth width = get_id_width(piece.first_state + piece.row_count);
+      const Bytes records = decode_records(piece.encoded.bytes);
+      for (ByteReader reader(records); !reader.get_remaining().empty();) {
+        entries.push_back(
+            {{read_number(reader, width), read_number(reader, width), reader.read_value<SegmentRange>()},
+             reader.read_value<std::uint64_t>()});
+      }
+    }
   }
   return entries;
 }

@@ -3,13 +3,12 @@
 // have one piece: the VerifiedPieces of a range of states.
 #pragma once
 
-#include "checkpoint/checkpoint.h"
-#include "verify/verify.h"
+#include "automaton/dataset.h"
 
 namespace dfamin {
 
-/// Collective. Stores the indexes of the `pieces` of all ranks, and enters them in rank 0's `checkpoint`.
-void write_result_indexes(const Shard& shard, const VerifiedPieces& pieces, Checkpoint& checkpoint);
+/// Starts to store a segment with the ascending and adjacent `entries`, of which there is at least one.
+void add_index_piece(std::span<const VerifiedPiece> entries, DatasetWriter& writer);
 
 /// Returns the entries of some `segments` of an index. Throws CorruptDataError.
 Buffer<VerifiedPiece> read_result_index(SegmentStore& store, std::span<const DatasetSegment> segments);

@@ -2,11 +2,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "automaton/row_set.h"
 #include "base/hash.h"
 #include "refine/index/edge_runs.h"
+#include "rows/row_set.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The index numbers a limited number of symbol sets. A run of any other takes an entry for each symbol.
@@ -80,4 +80,4 @@ std::uint64_t estimate_extra_patch_count(ByteSpan segment, const Shape& shape) {
   });
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

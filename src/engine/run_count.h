@@ -1,9 +1,9 @@
 #pragma once
 
-#include "automaton/types.h"
 #include "base/buffer.h"
+#include "rows/ids.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Returns about the number of entries that the rows of a valid input `segment` take in the edge index, from
 /// a sample of its pieces. A patch that sets many symbols can cause one for each.
@@ -13,4 +13,4 @@ std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape);
 /// where a row may have no similar neighbor.
 std::uint64_t estimate_extra_patch_count(ByteSpan segment, const Shape& shape);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

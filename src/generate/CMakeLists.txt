@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_automaton)
+dfamin_add_module(dfamin_rows)

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "automaton/types.h"
 #include "generate/random_stream.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

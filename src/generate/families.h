@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "generate/generator.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "generate/families.h"
 #include "generate/numbering.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 namespace {

@@ -27,19 +27,19 @@ enum class StateNumbering : std::uint8_t {
 const std::map<std::string, StateNumbering>& get_state_numberings();
 
 /// The memory of the numberings that traverse the automaton: two tables of states, and a bit set.
-inline constexpr std::uint64_t kTraversalBytesPerState = 2 * sizeof(StateId) + 1;
+inline constexpr std::uint64_t kTraversalBytesPerState = 2 * sizeof(std::uint32_t) + 1;
 
 /// Equal options give the same automaton on every machine.
 struct GeneratorOptions {
   std::string family;  ///< One of list_families().
-  StateId state_count = 0;
+  std::uint32_t state_count = 0;
   std::uint32_t symbol_count = 64;  ///< At least 4 for `ids` and `mixed`.
   std::uint64_t seed = 1;
   /// The approximate ratio of reachable states to minimal states: 1 (exactly none merge) to kMaxReduction.
   double reduction = 1.03;
   /// The layer count of `counter`, `literal` and `layered`. Limited to the minimal state count.
   /// In `mixed`, the length of the longest rules.
-  StateId depth = 1000;
+  std::uint32_t depth = 1000;
   StateNumbering numbering = StateNumbering::kNative;
   /// What a numbering may use for a traversal. Does not change the automaton.
   std::uint64_t memory_limit_bytes = std::numeric_limits<std::uint64_t>::max();
@@ -51,17 +51,17 @@ class Generator {
   virtual ~Generator() = default;
 
   virtual Shape get_shape() const = 0;
-  virtual StateId get_minimal_state_count() const = 0;
+  virtual std::uint32_t get_minimal_state_count() const = 0;
 
   /// Overwrites `rows` and reuses its memory. Requires `first_state + row_count <= state_count`.
-  void generate_rows(StateId first_state, StateId row_count, DenseRows& rows) const;
+  void generate_rows(std::uint32_t first_state, std::uint32_t row_count, DenseRows32& rows) const;
 
   /// Returns all rows at once.
-  Automaton generate_automaton() const;
+  Automaton32 generate_automaton() const;
 
  private:
   /// `rows` already has its final, nonzero size.
-  virtual void fill_rows(StateId first_state, DenseRows& rows) const = 0;
+  virtual void fill_rows(std::uint32_t first_state, DenseRows32& rows) const = 0;
 };
 
 std::vector<std::string> list_families();

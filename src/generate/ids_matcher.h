@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "automaton/types.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "automaton/types.h"
 #include "generate/random_stream.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -5,6 +5,7 @@
 #include "generate/generator.h"
 #include "generate/permutation.h"
 #include "generate/random_stream.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -1,9 +1,9 @@
 // AT&T text acceptors. Label 1 is a final state, and a larger label is an arc to one added final state.
 #pragma once
 
-#include "automaton/types.h"
 #include "base/errors.h"
 #include "interchange/text_format.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

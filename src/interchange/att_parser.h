@@ -1,9 +1,9 @@
 // The syntax of the lines of an unweighted AT&T acceptor.
 #pragma once
 
-#include "automaton/types.h"
 #include "interchange/line_reader.h"
 #include "interchange/text_format.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "automaton/digest.h"
-#include "automaton/row_codec.h"
 #include "automaton/table_memory.h"
 #include "base/symbolic_links.h"
 #include "interchange/att.h"
@@ -13,6 +11,9 @@
 #include "interchange/output_path.h"
 #include "interchange/sibling_record.h"
 #include "interchange/symbol_table.h"
+#include "rows/dispatch.h"
+#include "rows/row_codec.h"
+#include "rows/row_digest.h"
 
 namespace dfamin {
 
@@ -33,7 +34,8 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
     if (!part_file || part_file->get_path() != resolved_paths_.back())
       part_file =
           std::make_unique<AtomicFile>(resolved_paths_.back(), kDefaultFileMode, LinkPolicy::kReplace);
-    part_writer_.emplace(path_, shape, range, thread_count, std::move(part_file), formula);
+    part_writer_ = get_row_operations(shape).create_part_writer(path_, shape, range, thread_count,
+                                                                std::move(part_file), formula);
     return;
   }
   if (!is_edge_list(format_) && range.row_count != shape.state_count) {
@@ -44,10 +46,14 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
     throw InvalidInputError(fmt::format("{}: automaton has {} states, expected at most {} for DOT", path,
                                         shape.state_count, kMaxDotStateCount));
   }
+  if (shape.state_count > kMaxStateCount) {
+    throw InvalidInputError(fmt::format("{}: automaton has {} states, expected at most {} for text", path,
+                                        shape.state_count, kMaxStateCount));
+  }
   reserve_table(collected_.rows, range.row_count, path);
 }
 
-void AutomatonWriter::add_rows(StateId row_count, PartWriter::RowProducer produce) {
+void AutomatonWriter::add_rows(StateNumber row_count, BasicRowProducer<StateId> produce) {
   if (part_writer_) return part_writer_->add_rows(row_count, std::move(produce));
   DenseRows rows;
   rows.resize_rows(row_count, collected_.shape.symbol_count);
@@ -56,8 +62,8 @@ void AutomatonWriter::add_rows(StateId row_count, PartWriter::RowProducer produc
 }
 
 void AutomatonWriter::add_piece(const Piece& piece) {
-  if (is_permuted_piece(piece.encoded.bytes)) return windows_.add_piece(piece);
   if (part_writer_) return part_writer_->add_piece(piece);
+  if (is_permuted_piece(piece.encoded.bytes)) return windows_.add_piece(piece);
   PackedRows packed;
   DenseRows rows;
   decode_rows(piece.encoded.bytes, collected_.shape.symbol_count, packed);
@@ -87,7 +93,7 @@ std::uint64_t AutomatonWriter::commit_file(std::optional<std::uint64_t> expected
   return digest;
 }
 
-void AutomatonWriter::collect_rows(StateId first_state, const DenseRows& rows) {
+void AutomatonWriter::collect_rows(StateNumber first_state, const DenseRows& rows) {
   for (std::size_t row = 0; row < rows.get_row_count() && get_next_state() < range_.get_end_state(); ++row) {
     if (first_state + row != get_next_state()) continue;
     collected_.rows.labels.push_back(rows.labels[row]);
@@ -99,8 +105,8 @@ std::uint64_t AutomatonWriter::digest_collected_rows(std::optional<std::uint64_t
   if (get_next_state() != range_.get_end_state()) {
     throw CorruptDataError(fmt::format("{}: the row of state {} is missing", path_, get_next_state()));
   }
-  const std::uint64_t digest =
-      digest_shape(collected_.shape) + digest_rows(range_.first_state, collected_.rows, formula_);
+  const std::uint64_t digest = digest_shape(collected_.shape) +
+                               digest_rows(collected_.shape, range_.first_state, collected_.rows, formula_);
   require_digest(path_, digest, expected_digest);
   return digest;
 }

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "automaton/types.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "automaton/types.h"
 #include "interchange/line_writer.h"
 #include "interchange/text_format.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -9,7 +9,7 @@ namespace dfamin {
 struct Input {
   std::vector<Part> parts;  ///< As from open_parts. Text is one part with all rows in memory.
   SymbolNames symbol_names;
-  std::optional<StateId> file_state_count;  ///< Of AT&T text, before a sink is added.
+  std::optional<StateNumber> file_state_count;  ///< Of AT&T text, before a sink is added.
   std::vector<std::string> files;
   std::vector<InputFile> protected_files;  ///< Those of the options, and the implicit inputs.
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "automaton/part_stream.h"
-#include "automaton/types.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -3,8 +3,8 @@
 
 #include <span>
 
-#include "automaton/types.h"
 #include "base/input_file.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

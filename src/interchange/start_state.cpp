@@ -12,7 +12,7 @@ constexpr std::string_view kStartNamePattern =
 /// Returns which states a non-empty word reaches, or nothing if one has another label than `label`.
 std::vector<bool> reach_states_of_label(const Automaton& automaton, Label label) {
   std::vector<bool> is_reached(automaton.shape.state_count);
-  std::vector<StateId> stack{automaton.shape.start_state};
+  std::vector<StateId> stack{to_id(automaton.shape.start_state)};
   while (!stack.empty()) {
     const StateId state = stack.back();
     stack.pop_back();

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "automaton/types.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "automaton/types.h"
 #include "interchange/text_format.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

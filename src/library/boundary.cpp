@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "automaton/digest.h"
 #include "automaton/part_layouts.h"
+#include "rows/row_digest.h"
 
 namespace dfamin {
 namespace {
@@ -65,7 +65,7 @@ std::uint64_t abi1::compute_digest(const Table& table) {
     std::uint64_t digest = digest_shape(part.shape);
     for (StateId state = 0; state < part.shape.state_count;) {
       const DenseRows rows = copy_chunk(part, table, state);
-      digest += digest_rows(state, rows);
+      digest += digest_rows(part.shape, state, rows);
       state += rows.get_row_count();
     }
     return digest;

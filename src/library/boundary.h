@@ -3,6 +3,7 @@
 
 #include "automaton/part.h"
 #include "dfamin/table.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 
@@ -19,7 +20,8 @@ auto convert_errors(const Function& function) {
 }
 
 inline TableShape export_shape(const Shape& shape) {
-  return {shape.state_count, shape.symbol_count, shape.start_state};
+  const IdShape narrow_shape = IdShape::narrow_shape(shape);
+  return {narrow_shape.state_count, narrow_shape.symbol_count, narrow_shape.start_state};
 }
 
 /// Returns a part without rows, which messages call `name`. Throws InvalidInputError.

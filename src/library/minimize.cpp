@@ -2,16 +2,15 @@
 
 #include <variant>
 
-#include "automaton/digest.h"
-#include "automaton/input_segment.h"
-#include "automaton/part_writer.h"
-#include "automaton/row_set.h"
 #include "base/machine.h"
 #include "base/memory_store.h"
 #include "base/ordered_pipeline.h"
 #include "base/record_codec.h"
 #include "engine/local_engine.h"
 #include "library/boundary.h"
+#include "rows/input_segments.h"
+#include "rows/row_digest.h"
+#include "rows/row_set.h"
 
 namespace dfamin {
 inline namespace abi1 {
@@ -39,7 +38,7 @@ StoredInput store_table(SegmentStore& store, const Table& table, const MinimizeS
     pipeline.submit_task([&, state](std::monostate& /*scratch*/) {
       Part part = whole;
       part.rows = std::make_shared<DenseRows>(copy_chunk(whole, table, state));
-      part.range = {static_cast<StateId>(state), static_cast<StateId>(part.rows->get_row_count())};
+      part.range = {state, part.rows->get_row_count()};
       return store_parts(store, {&part, 1}, {});
     });
   }
@@ -60,7 +59,7 @@ Table load_table(SegmentStore& store, const Checkpoint& checkpoint, const Minimi
     pipeline.submit_task([&, piece](Scratch& codec) {
       const RowSet& set = (codec ? *codec : codec.emplace(output.shape)).unpack_piece(piece);
       scatter_rows(set, table.labels, table.targets);
-      return digest_table(set.states, set.copy_table());
+      return digest_table(output.shape, set.states, set.copy_table());
     });
   });
   pipeline.drain_results();

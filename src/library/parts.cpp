@@ -2,12 +2,12 @@
 
 #include <fmt/core.h>
 
-#include "automaton/digest.h"
-#include "automaton/part_reader.h"
 #include "interchange/automaton_writer.h"
 #include "interchange/input_files.h"
 #include "interchange/output_path.h"
 #include "library/boundary.h"
+#include "rows/part_reader.h"
+#include "rows/row_digest.h"
 
 namespace dfamin {
 inline namespace abi1 {
@@ -85,7 +85,7 @@ class PartFileWriter::Implementation {
     if (row_count == 0) return;
     writer_.add_rows(row_count,
                      [chunk = std::exchange(pending_, {.symbol_count = pending_.symbol_count})](
-                         StateId /*first_state*/, DenseRows& rows) mutable { rows = std::move(chunk); });
+                         StateNumber /*first_state*/, DenseRows& rows) mutable { rows = std::move(chunk); });
   }
 
   [[noreturn]] void reject_row_count(std::size_t row_count) const {
@@ -128,18 +128,20 @@ std::uint64_t write_table_file(const std::filesystem::path& path, const Table& t
 
 PartHeader read_part_header(const std::filesystem::path& path) {
   const Part part = convert_errors([&] { return open_part_file(path); });
-  return {export_shape(part.shape), part.range.first_state, part.range.row_count};
+  return {export_shape(part.shape), to_id(part.range.first_state), to_id(part.range.row_count)};
 }
 
 std::uint64_t read_part_rows(const std::filesystem::path& path, const RowVisitor& visit,
                              unsigned thread_count) {
-  const auto encode_piece = [](const DenseRows& rows, PackedRows& /*scratch*/, InputPiece& piece) {
-    piece.digest = digest_rows(piece.range.first_state, rows);
+  Shape shape;
+  const auto encode_piece = [&](const DenseRows& rows, PackedRows& /*scratch*/, InputPiece& piece) {
+    piece.digest = digest_rows(shape, piece.range.first_state, rows);
     piece.encoded.append(std::as_bytes(std::span(rows.labels)));
     piece.encoded.append(std::as_bytes(std::span(rows.targets)));
   };
   return convert_errors([&] {
     const Part part = open_part_file(path);
+    shape = IdShape::narrow_shape(part.shape);
     std::uint64_t share = get_shape_share(part);
     read_part(part, {std::max(thread_count, 1U)}, encode_piece, [&](InputPiece piece) {
       share += piece.digest;

@@ -5,36 +5,41 @@
 
 #include "refine/blocks.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+/// The position of a block in the order of BlockOrder.
+using BlockSortKey = StateId;
 
 /// Orders the blocks. Groups of consecutive blocks are assigned to buckets cyclically, and blocks are ordered
 /// by (bucket, block). The bucket count depends only on the state count.
 class BlockOrder {
  public:
-  explicit BlockOrder(StateId state_count) {
+  explicit BlockOrder(StateCount state_count) {
     constexpr unsigned kMaxGroupBits = 6;
     constexpr unsigned kMaxBucketBits = 18;
-    const unsigned block_bits = std::bit_width(state_count);
+    const unsigned block_bits = get_bit_width(state_count);
     group_bits_ = std::min(kMaxGroupBits, block_bits / 4);
     bucket_bits_ = std::min(kMaxBucketBits, (block_bits - group_bits_) * 3 / 4);
     layer_bits_ = block_bits - group_bits_ - bucket_bits_;
   }
 
   /// A bijection whose results sort in the global order.
-  std::uint32_t get_order(BlockId block) const {
-    return (get_bucket(block) << layer_bits_ | get_layer(block)) << group_bits_ |
+  BlockSortKey get_order(BlockId block) const {
+    return (BlockSortKey{get_bucket(block)} << layer_bits_ | get_layer(block)) << group_bits_ |
            keep_bits(block, group_bits_);
   }
 
   /// The inverse of get_order.
-  BlockId get_block(std::uint32_t order) const {
-    const std::uint32_t layer = get_order_layer(order);
+  BlockId get_block(BlockSortKey order) const {
+    const StateId layer = get_order_layer(order);
     const std::uint32_t group = keep_bits(get_order_bucket(order) * kInverseMultiplier, bucket_bits_);
     return BlockId((layer << bucket_bits_ | group) << group_bits_ | keep_bits(order, group_bits_));
   }
 
   unsigned get_bucket_bits() const { return bucket_bits_; }
-  std::uint32_t get_order_bucket(std::uint32_t order) const { return order >> (group_bits_ + layer_bits_); }
+  std::uint32_t get_order_bucket(BlockSortKey order) const {
+    return narrow_cast(order >> (group_bits_ + layer_bits_));
+  }
 
  private:
   friend class BlockLayout;
@@ -44,14 +49,17 @@ class BlockOrder {
   static constexpr std::uint32_t kInverseMultiplier = 0xB96C1F75;
   static_assert(kMultiplier * kInverseMultiplier == 1);
 
-  static std::uint32_t keep_bits(std::uint32_t value, unsigned bits) { return value & ((1U << bits) - 1); }
+  /// Requires `bits` < 32.
+  static std::uint32_t keep_bits(StateId value, unsigned bits) {
+    return get_low_bits(value) & ((1U << bits) - 1);
+  }
   std::uint32_t get_bucket(BlockId block) const {
     return keep_bits((block >> group_bits_) * kMultiplier, bucket_bits_);
   }
-  std::uint32_t get_order_layer(std::uint32_t order) const {
+  std::uint32_t get_order_layer(BlockSortKey order) const {
     return keep_bits(order >> group_bits_, layer_bits_);
   }
-  std::uint32_t get_layer(BlockId block) const { return block >> (group_bits_ + bucket_bits_); }
+  std::uint32_t get_layer(BlockId block) const { return narrow_cast(block >> (group_bits_ + bucket_bits_)); }
 
   unsigned group_bits_ = 0;
   unsigned bucket_bits_ = 0;
@@ -62,26 +70,26 @@ class BlockOrder {
 /// is therefore its local rank plus a prefix sum over the ranks, whatever their count.
 class BlockLayout : public BlockOrder {
  public:
-  BlockLayout(StateId state_count, const RankShares& shares)
+  BlockLayout(StateCount state_count, const RankShares& shares)
       : BlockOrder(state_count),
         shares_(shares),
         layer_count_(((state_count - 1) >> (group_bits_ + bucket_bits_)) + 1) {
     for (Rank rank = 0; rank <= shares.get_rank_count(); ++rank) {
-      first_buckets_.push_back(shares.get_first_value(rank, bucket_bits_));
+      first_buckets_.push_back(narrow_cast(shares.get_first_value(rank, bucket_bits_)));
     }
   }
 
-  Rank get_order_owner(std::uint32_t order) const { return get_bucket_owner(get_order_bucket(order)); }
+  Rank get_order_owner(BlockSortKey order) const { return get_bucket_owner(get_order_bucket(order)); }
 
   /// Returns the owner of `block`, and its index in the owner's per-block arrays.
   StateLocation locate_block(BlockId block) const {
-    const std::uint32_t order = get_order(block);
+    const BlockSortKey order = get_order(block);
     const Rank rank = get_order_owner(order);
     return {rank, get_slot(order, rank)};
   }
 
   /// Returns the index of the block `order` in the per-block arrays of its `owner`.
-  LocalIndex get_slot(std::uint32_t order, Rank owner) const {
+  LocalIndex get_slot(BlockSortKey order, Rank owner) const {
     const std::uint32_t group =
         get_order_layer(order) * get_bucket_count(owner) + get_order_bucket(order) - first_buckets_[owner];
     return LocalIndex(group << group_bits_ | keep_bits(order, group_bits_));
@@ -99,4 +107,4 @@ class BlockLayout : public BlockOrder {
   std::vector<std::uint32_t> first_buckets_;  ///< By rank.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -3,11 +3,13 @@
 
 #include <cstdint>
 
+#include "base/typed_index.h"
+#include "rows/ids.h"
 #include "shard/placement.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-using BlockId = TypedIndex<struct BlockIdTag>;
+using BlockId = TypedIndex<struct BlockIdTag, PackedId>;
 inline constexpr BlockId kRootBlock(0);
 inline constexpr BlockId kNoBlock(kNoState);
 
@@ -30,9 +32,9 @@ enum class SizeClass : std::uint32_t {
 
 constexpr bool can_split(SizeClass size_class) { return size_class >= SizeClass::kLight; }
 
-constexpr SizeClass classify_new_block(StateId size, StateId heavy_block_size) {
+constexpr SizeClass classify_new_block(StateCount size, StateCount heavy_block_size) {
   if (size == 1) return SizeClass::kLeaf;
   return size < heavy_block_size ? SizeClass::kLight : SizeClass::kHeavy;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

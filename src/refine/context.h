@@ -4,7 +4,7 @@
 #include "refine/input_rows.h"
 #include "refine/options.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// What every phase of one rank works with.
 struct RefineContext {
@@ -14,7 +14,7 @@ struct RefineContext {
     sink.report_progress(progress);
   }
 
-  void report_reached_states(StateId state_count) const {
+  void report_reached_states(StateCount state_count) const {
     Progress progress = checkpoint.progress;
     progress.reached_state_count = state_count;
     sink.report_progress(progress);
@@ -33,4 +33,4 @@ struct RefineContext {
   SegmentStore& certificate_store = shard.store;  ///< May keep a copy for the verifier.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,6 +1,6 @@
 #include "refine/input_rows.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr const char* kContentName = "rows";
@@ -41,11 +41,12 @@ std::vector<ChunkBatch> plan_batches(const Shard& shard, std::uint32_t first_chu
   const std::uint64_t chunk_count = shard.placement.get_chunk_count();
   const std::uint64_t batch_size = std::max<std::uint64_t>(chunks_per_rank, 1) * shard.rank_count;
   const auto find_owned = [&](std::uint64_t chunk) {
-    return std::ranges::lower_bound(shard.chunks, chunk << shard.chunk_bits, {}, &Chunk::first_state);
+    return std::ranges::lower_bound(shard.chunks, shard.placement.get_first_state(chunk), {},
+                                    &Chunk::first_state);
   };
   std::vector<ChunkBatch> batches;
   for (std::uint64_t begin = first_chunk; begin < chunk_count; begin += batch_size) {
-    const auto end = static_cast<std::uint32_t>(std::min(begin + batch_size, chunk_count));
+    const auto end = narrow_cast(std::min(begin + batch_size, chunk_count));
     batches.push_back({end, {find_owned(begin), find_owned(end)}});
   }
   return batches;
@@ -54,7 +55,7 @@ std::vector<ChunkBatch> plan_batches(const Shard& shard, std::uint32_t first_chu
 void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
   symbol_count_ = shard.shape.symbol_count;
   const auto get_chunk_start = [&](const auto& piece) {
-    return piece.first_state >> shard.chunk_bits << shard.chunk_bits;
+    return to_id(piece.first_state >> shard.chunk_bits << shard.chunk_bits);
   };
   absl::erase_if(pieces_, [&](const auto& entry) {
     return shard.placement.locate_state(entry.first).rank != shard.rank;
@@ -113,4 +114,4 @@ const DenseRows& InputRows::unpack_chunk(const Chunk& chunk) {
   return dense_chunk_;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

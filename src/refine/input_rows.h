@@ -4,10 +4,10 @@
 
 #include <vector>
 
-#include "automaton/row_codec.h"
+#include "rows/row_codec.h"
 #include "shard/shard_io.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A range of consecutive chunks of the automaton, and the ones among them that this rank owns.
 struct ChunkBatch {
@@ -88,7 +88,7 @@ class InputRows {
   void visit_decoded_pieces(const Chunk& chunk, Decode decode, Visit& visit) {
     for (const LoadedPiece& piece : pieces_.at(chunk.first_state)) {
       decode(piece.read_bytes().bytes, symbol_count_, packed_piece_);
-      visit(piece.first_state, std::as_const(packed_piece_));
+      visit(to_id(piece.first_state), std::as_const(packed_piece_));
     }
   }
 
@@ -100,4 +100,4 @@ class InputRows {
   DenseRows dense_chunk_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,16 +2,16 @@
 
 #include "refine/blocks.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-struct Member {
-  StateId state = kNoState;
+struct StateBlock {
+  PackedId state = kNoState;
   BlockId block = kNoBlock;                 ///< kNoBlock for an unreachable state.
   BlockId parent_block = kNoBlock;          ///< The block that `block` split from.
   SizeClass size_class = SizeClass::kLeaf;  ///< kLeaf for an unreachable state.
 };
 
 /// The block of each state of this rank.
-using Partition = IndexedBuffer<LocalIndex, Member>;
+using Partition = IndexedBuffer<LocalIndex, StateBlock>;
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

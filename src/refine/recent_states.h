@@ -1,15 +1,15 @@
 #pragma once
 
-#include "automaton/types.h"
 #include "base/hash.h"
+#include "rows/ids.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A lossy set of the states that a rank has sent lately, so that it does not send a hot target again.
 class RecentStates {
  public:
-  explicit RecentStates(StateId state_count)
-      : slot_bits_(std::min<unsigned>(std::bit_width(state_count), kMaxSlotBits)),
+  explicit RecentStates(StateCount state_count)
+      : slot_bits_(std::min<unsigned>(get_bit_width(state_count), kMaxSlotBits)),
         states_(std::size_t{1} << slot_bits_, kNoState) {}
 
   /// Returns false only if `state` was inserted before.
@@ -26,4 +26,4 @@ class RecentStates {
   Buffer<StateId> states_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -4,7 +4,7 @@
 #include "refine/reachability/reachability.h"
 #include "refine/rounds/rounds.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 StateMap find_state_map(const RefineContext& context, ShardCache& cache) {
@@ -31,4 +31,4 @@ void compute_quotient(const Shard& shard, SegmentStore& certificate_store, Check
   write_output_rows(context, find_state_map(context, cache));
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

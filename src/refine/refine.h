@@ -4,7 +4,7 @@
 #include "refine/index/edge_index.h"
 #include "refine/options.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 struct ShardCache {
   InputRows input;
@@ -17,4 +17,4 @@ struct ShardCache {
 void compute_quotient(const Shard& shard, SegmentStore& certificate_store, Checkpoint& checkpoint,
                       const RefineOptions& options, ProgressSink& sink, ShardCache& cache);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

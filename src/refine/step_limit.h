@@ -10,7 +10,7 @@
 
 namespace dfamin {
 
-/// Ample for a loop in which paths of up to 2^32 states double their lengths in every second step.
+/// Ample for a loop in which paths of up to 2^40 states double their lengths in every second step.
 constexpr std::uint64_t kMaxDoublingStepCount = 256;
 
 /// Fails the attempt if `step_count` exceeds `max_step_count`. Both must be equal on all ranks.

@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_shard)
+dfamin_add_id_module(LIBRARIES dfamin_shard)

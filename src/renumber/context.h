@@ -1,9 +1,9 @@
 #pragma once
 
-#include "automaton/row_set.h"
+#include "rows/row_set.h"
 #include "shard/state_mapping.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 /// What every step of one rank works with. The batch sizes change no result.
 struct Context {
@@ -33,4 +33,4 @@ inline void map_arrays(const StateMapping& mapping, std::span<const std::span<St
     std::copy_n(std::exchange(state, state + array.size()), array.size(), array.data());
 }
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

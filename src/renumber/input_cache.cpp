@@ -1,6 +1,6 @@
 #include "renumber/input_cache.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 std::vector<SharedBytes> InputCache::read_ranges(std::span<const SegmentRange> ranges) {
   const std::scoped_lock lock(mutex_);
@@ -31,4 +31,4 @@ void InputCache::freeze_content() {
   free_bytes_ = 0;
 }
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

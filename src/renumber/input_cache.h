@@ -5,7 +5,7 @@
 
 #include "shard/shard_io.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 /// A SegmentStore that keeps the ranges that it reads in memory, up to a capacity. A rank reads the same
 /// ranges of the input to sample, to shuffle and to check them.
@@ -33,4 +33,4 @@ class InputCache final : public SegmentStore {
   std::map<Key, LoadedPiece> pieces_;
 };
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

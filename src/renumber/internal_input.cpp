@@ -1,14 +1,14 @@
 #include "renumber/internal_input.h"
 
-#include "automaton/digest.h"
-#include "automaton/row_codec.h"
 #include "base/record_codec.h"
 #include "renumber/order_choice.h"
 #include "renumber/row_shuffle.h"
 #include "renumber/splitter_choice.h"
+#include "rows/row_codec.h"
+#include "rows/row_digest.h"
 #include "shard/shard_io.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
 
 /// The size of a range of buckets deviates from the mean by about one over the root of its sample size.
@@ -48,7 +48,7 @@ Splitters sample_splitters(const Context& context, const PieceRange& input, cons
     for (std::uint64_t stratum = piece.first_state / spacing;
          stratum * spacing < piece.first_state + piece.row_count; ++stratum) {
       const std::uint64_t row = stratum * spacing + mix_bits(stratum) % spacing - piece.first_state;
-      if (row < piece.row_count) rows.push_back(row);
+      if (row < piece.row_count) rows.push_back(narrow_cast(row));
     }
     return rows;
   };
@@ -89,7 +89,7 @@ SortedRange sort_input(const Context& context, const PieceRange& input, const Ro
   RowSetCodec codec(shard.shape, shard.profile.compresses_segments);
   Buffer<Rank> bucket_ranks;
   for (std::size_t bucket = 0; bucket < splitters.get_bucket_count(); ++bucket)
-    bucket_ranks.push_back(bucket / count_rank_buckets(context, input));
+    bucket_ranks.push_back(narrow_cast(bucket / count_rank_buckets(context, input)));
   RowShuffle shuffle(shard, std::move(bucket_ranks));
   input.visit_batches("shuffling rows", [&](std::span<const Piece> pieces) {
     shuffle.add_pieces(pieces, splitters);
@@ -129,7 +129,7 @@ void record_permutation(const SortedRange& range, StateMapping& internal_states,
     user_states.append(states);
   }
   writer.flush_segment();
-  internal_states.lower_values(user_states, list_numbers(range.first_state, user_states.size()));
+  internal_states.lower_values(user_states, list_states(range.first_state, user_states.size()));
 }
 
 /// Collective. Stores the rows of `range`, with their targets in the numbering `internal_states` unless that
@@ -139,8 +139,10 @@ InternalInput store_rows(const Context& context, SortedRange range, const StateM
   const std::size_t row_count = range.pieces.get_row_count();
   InternalInput internal{{shard.shape}};
   DatasetWriter writer(shard.store, Retention::kScratch);
-  Buffer<std::uint32_t> table;
-  if (internal_states != nullptr) internal_states->map_states({&internal.automaton.shape.start_state, 1});
+  Buffer<StateId> table;
+  StateId start_state = shard.shape.start_state;
+  if (internal_states != nullptr) internal_states->map_states({&start_state, 1});
+  internal.automaton.shape.start_state = start_state;
   for (std::size_t state = range.first_state; range.pieces.get_row_count() != 0;) {
     shard.report_step({"renumbering rows", state - range.first_state, row_count});
     std::vector<PackedRows> pieces;
@@ -194,4 +196,4 @@ std::optional<InternalInput> store_internal_input(const Context& context, const 
   return internal;
 }
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

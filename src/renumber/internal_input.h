@@ -5,7 +5,7 @@
 #include "automaton/renumbering.h"
 #include "renumber/context.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 /// The automaton on which the engine runs in place of the user's. Its datasets are set on rank 0 only.
 struct InternalInput {
@@ -20,4 +20,4 @@ struct InternalInput {
 std::optional<InternalInput> store_internal_input(const Context& context, const StoredAutomaton& input,
                                                   RenumberingMode mode);
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

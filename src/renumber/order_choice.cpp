@@ -4,7 +4,7 @@
 #include "renumber/row_shuffle.h"
 #include "renumber/splitter_choice.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
 
 constexpr std::size_t kTransitionsPerBucket = 1 << 21;
@@ -22,9 +22,9 @@ class ChunkSample {
   }
 
   std::size_t get_stratum_count() const { return chunks_.size(); }
-  std::size_t get_stratum(StateId state) const { return (state >> chunk_bits_) / kSampleSpacing; }
-  StateId get_first_state() const { return chunks_[0] << chunk_bits_; }
-  bool contains_state(StateId state) const { return state >> chunk_bits_ == chunks_[get_stratum(state)]; }
+  std::size_t get_stratum(StateNumber state) const { return (state >> chunk_bits_) / kSampleSpacing; }
+  StateId get_first_state() const { return StateId{chunks_[0]} << chunk_bits_; }
+  bool contains_state(StateNumber state) const { return state >> chunk_bits_ == chunks_[get_stratum(state)]; }
 
  private:
   unsigned chunk_bits_;
@@ -50,7 +50,7 @@ SampledRows read_sample(const PieceRange& input, bool is_permuted, const ChunkSa
       for (std::size_t row = 0; row < set.get_row_count(); ++row) {
         if (!sample.contains_state(set.states[row])) continue;
         rows.append_row(set, row);
-        strata.push_back(sample.get_stratum(set.states[row]));
+        strata.push_back(narrow_cast(sample.get_stratum(set.states[row])));
       }
     }
   };
@@ -64,7 +64,7 @@ SampledRows read_sample(const PieceRange& input, bool is_permuted, const ChunkSa
 void measure_bucket(const Context& context, const PieceQueue& bucket, const RowOrder& order,
                     PackedSize& size) {
   RowSetCodec codec(context.shard.shape);
-  const RowIndexes positions = list_numbers(0, bucket.get_row_count());
+  const RowIndexes positions = list_indexes(bucket.get_row_count());
   const std::vector<std::span<const std::uint32_t>> pieces = codec.split_into_pieces(positions);
   auto piece = pieces.begin();
   RowSet piece_rows(context.shard.shape.symbol_count);
@@ -163,4 +163,4 @@ std::optional<RowOrder> choose_order(const Context& context, const PieceRange& i
                                                                           : std::nullopt;
 }
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

@@ -3,11 +3,11 @@
 #include <optional>
 
 #include "automaton/renumbering.h"
-#include "automaton/row_order.h"
 #include "renumber/context.h"
+#include "rows/row_order.h"
 #include "shard/piece_range.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 /// Collective. Returns the order by which to renumber the states of `input`, or nothing to keep their
 /// numbers. It sorts a sample and counts the patches that this saves. The result depends only on the
@@ -16,4 +16,4 @@ namespace dfamin::renumber {
 std::optional<RowOrder> choose_order(const Context& context, const PieceRange& input, bool is_permuted,
                                      RenumberingMode mode);
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

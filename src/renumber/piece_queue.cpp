@@ -3,7 +3,7 @@
 
 #include "net/wire_fields.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
 
 constexpr std::size_t kFullBlockBytes = 16 << 10;
@@ -84,9 +84,8 @@ PieceQueue QueueBuilder::take_queue() && {
 }
 
 void QueueBuilder::flush_rows() {
-  queue_.append_piece(rows_.get_row_count(),
-                      codec_.encode_piece(rows_, list_numbers(0, rows_.get_row_count())));
+  queue_.append_piece(rows_.get_row_count(), codec_.encode_piece(rows_, list_indexes(rows_.get_row_count())));
   rows_.clear_rows();
 }
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

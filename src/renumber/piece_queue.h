@@ -5,10 +5,10 @@
 
 #include <list>
 
-#include "automaton/row_set.h"
+#include "rows/row_set.h"
 #include "shard/shard.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 /// The memory and the scratch file that some queues share. Outlives them.
 struct QueueSpace {
@@ -75,4 +75,4 @@ class QueueBuilder {
   RowSet rows_;
 };
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

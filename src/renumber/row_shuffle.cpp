@@ -1,14 +1,14 @@
 #include "renumber/row_shuffle.h"
 
-#include "automaton/row_codec.h"
+#include "rows/row_codec.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
 
 /// A message is a sequence of these headers, each followed by the array of the bytes of a permuted piece.
 struct PieceHeader {
   std::uint32_t bucket;
-  StateId row_count;
+  LocalCount row_count;
 };
 
 RowSetCodec make_message_codec(const Shard& shard) {
@@ -16,7 +16,7 @@ RowSetCodec make_message_codec(const Shard& shard) {
 }
 
 void write_piece(std::uint32_t bucket, std::size_t row_count, const Bytes& encoded, ByteWriter& message) {
-  message.write_value(PieceHeader{bucket, static_cast<StateId>(row_count)});
+  message.write_value(PieceHeader{bucket, narrow_cast(row_count)});
   message.write_array(encoded);
 }
 
@@ -40,7 +40,7 @@ RowShuffle::RowShuffle(const Shard& shard, Buffer<Rank> bucket_ranks)
 void RowShuffle::add_rows(const RowSet& set, std::span<const RowIndexes> buckets) {
   RowSetCodec codec = make_message_codec(shard_);
   for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket)
-    write_rows(codec, bucket, set, buckets[bucket], messages_[bucket_ranks_[bucket]]);
+    write_rows(codec, narrow_cast(bucket), set, buckets[bucket], messages_[bucket_ranks_[bucket]]);
 }
 
 void RowShuffle::add_pieces(std::span<const Piece> pieces, const Splitters& splitters) {
@@ -64,12 +64,13 @@ void RowShuffle::add_pieces(std::span<const Piece> pieces, const Splitters& spli
         selection.states.clear();
         for (const std::uint32_t row : rows) selection.states.push_back(set.states[row]);
         select_rows(packed.rows, rows, selection.rows, &set.rows);
-        write_piece(bucket, rows.size(), encode_permuted_piece(selection, !shard_.profile.shares_memory),
+        write_piece(narrow_cast(bucket), rows.size(),
+                    encode_permuted_piece(selection, !shard_.profile.shares_memory),
                     messages_[bucket_ranks_[bucket]]);
         continue;
       }
       for (const std::uint32_t row : rows) {
-        other_buckets[bucket].push_back(other_rows.get_row_count());
+        other_buckets[bucket].push_back(narrow_cast(other_rows.get_row_count()));
         other_rows.append_row(set, row);
       }
     }
@@ -98,4 +99,4 @@ void RowShuffle::drain_buckets(absl::FunctionRef<void(const PieceQueue&)> visit)
   for (; !buckets_.empty(); buckets_.erase(buckets_.begin())) visit(buckets_.begin()->second);
 }
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

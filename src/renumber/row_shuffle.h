@@ -5,7 +5,7 @@
 
 #include "renumber/row_sort.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 /// Moves rows into buckets. The rows stay encoded, and go to a scratch file beyond a quarter of the memory
 /// budget.
@@ -24,7 +24,7 @@ class RowShuffle {
   bool exchange_rows(bool has_more = false);
 
   /// Of all buckets of this rank.
-  StateId get_row_count() const { return row_count_; }
+  StateCount get_row_count() const { return row_count_; }
 
   /// Visits and frees this rank's non-empty buckets, in ascending order.
   void drain_buckets(absl::FunctionRef<void(const PieceQueue&)> visit);
@@ -35,7 +35,7 @@ class RowShuffle {
   std::vector<ByteWriter> messages_;  ///< By rank.
   QueueSpace space_{shard_, /*budget_divisor=*/4};
   std::map<std::uint32_t, PieceQueue> buckets_;
-  StateId row_count_ = 0;
+  StateCount row_count_ = 0;
 };
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

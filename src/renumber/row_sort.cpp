@@ -2,7 +2,7 @@
 
 #include <deque>
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
 
 /// A merge expands one small piece of each run.
@@ -69,9 +69,9 @@ void sort_queue(const Context& context, const PieceQueue& rows, const RowOrder& 
   merge_runs(shape, order, runs, [&](const RowSet& set, std::size_t row) {
     merged.append_row(set, row);
     if (--remaining_count != 0 && merged.get_row_count() >> context.shard.chunk_bits == 0) return;
-    visit(merged, list_numbers(0, merged.get_row_count()));
+    visit(merged, list_indexes(merged.get_row_count()));
     merged.clear_rows();
   });
 }
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

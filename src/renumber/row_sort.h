@@ -1,11 +1,11 @@
 // Sorts any number of rows on one rank, in the memory of a batch.
 #pragma once
 
-#include "automaton/row_order.h"
 #include "renumber/context.h"
 #include "renumber/piece_queue.h"
+#include "rows/row_order.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 using SortedRowVisitor =
     absl::FunctionRef<void(const RowSet&, std::span<const std::uint32_t> sorted_indexes)>;
@@ -14,4 +14,4 @@ using SortedRowVisitor =
 void sort_queue(const Context& context, const PieceQueue& rows, const RowOrder& order,
                 SortedRowVisitor visit);
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

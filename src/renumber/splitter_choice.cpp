@@ -2,7 +2,7 @@
 
 #include "net/wire_fields.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
 
 /// Moves pieces from `queue` to a message until that has more than `min_bytes`.
@@ -32,7 +32,8 @@ Buffer<StateId> count_sample_targets(const Context& context, const PieceQueue& s
   Buffer<StateId> counts;
   while (counts.size() < symbol_count) {
     DenseRows columns;
-    columns.resize_rows(sample.get_row_count(), std::min(range_size, symbol_count - counts.size()));
+    columns.resize_rows(sample.get_row_count(),
+                        narrow_cast(std::min(range_size, symbol_count - counts.size())));
     StateId* target = columns.targets.data();
     sample.visit_rows(/*max_row_count=*/1, [&](const RowSet& set) {
       for (std::size_t row = 0; row < set.get_row_count(); ++row)
@@ -86,4 +87,4 @@ PieceQueue select_bounds(const Context& context, const PieceQueue& sample, const
   return bounds;
 }
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

@@ -4,7 +4,7 @@
 
 #include "renumber/row_sort.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 /// The queues of samples get the memory budget divided by this.
 inline constexpr std::uint64_t kSampleBudgetDivisor = 8;
@@ -19,4 +19,4 @@ RowOrder fit_order(const Context& context, const PieceQueue& sample);
 PieceQueue select_bounds(const Context& context, const PieceQueue& sample, const RowOrder& order,
                          std::span<const std::uint64_t> indexes, QueueSpace& space);
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

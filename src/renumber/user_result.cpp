@@ -2,12 +2,13 @@
 
 #include <deque>
 
-#include "automaton/output_window.h"
+#include "automaton/output_windows.h"
+#include "rows/row_set.h"
 #include "shard/chunk_scan.h"
 #include "shard/piece_range.h"
 #include "shard/piece_tasks.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
 
 /// Collective. `mapping` has the distance of each reachable state from the smallest equivalent one. Numbers
@@ -23,7 +24,7 @@ Buffer<StateId> number_smallest_members(StateMapping& mapping) {
   Buffer<StateId> numbers(distances.size(), kNoState);
   Buffer<StateId> smaller_members(distances.size(), kNoState);
   for (StateId* next_number = scan.prefixes.data(); const Chunk& chunk : shard.chunks) {
-    for (StateId row = 0; row < chunk.state_count; ++row) {
+    for (RowOffset row = 0; row < chunk.state_count; ++row) {
       const std::size_t index = chunk.first_index + row;
       if (distances[index] == 0) {
         numbers[index] = (*next_number)++;
@@ -70,7 +71,8 @@ void number_output_states(const Context& context, const Dataset& user_state_colu
 OutputWindows choose_windows(const Shard& shard, const Shape& shape) {
   const bool is_first_of_node = shard.communicator.get_node_ranks().first == shard.rank;
   return OutputWindows::choose_windows(
-      shape, sum_summaries(exchange_summaries(shard.communicator, {is_first_of_node ? 1U : 0U}), 0));
+      shape,
+      narrow_cast(sum_summaries(exchange_summaries(shard.communicator, {is_first_of_node ? 1U : 0U}), 0)));
 }
 
 /// Collective. Returns for each window the first position of this rank's `row_counts` in it. Window w is
@@ -107,9 +109,9 @@ class OutputTranslator {
   /// Collective.
   StoredAutomaton store_output(const PieceRange& range) {
     StoredAutomaton output{shape_};
-    Buffer<StateId> states{shape_.start_state};
+    Buffer<StateId> states{to_id(shape_.start_state)};
     for (const PieceLocation& piece : range.get_locations())
-      states.append(list_numbers(piece.first_state, piece.row_count));
+      states.append(list_states(piece.first_state, piece.row_count));
     user_output_states_.map_states(states);
     output.shape.start_state = states[0];
     if (std::ranges::max(states) >= shape_.state_count)
@@ -172,7 +174,7 @@ class OutputTranslator {
     }
     user_output_states_.map_states(targets);
     Buffer<StateId> positions;
-    StateId end_state = kNoState;
+    StateNumber end_state = kStateNumberLimit;
     DenseRows piece_rows;
     for (std::span<const StateId> remaining = targets; const PieceTask& task : tasks) {
       std::span<const StateId> states = task.get_column<StateId>(kStates);
@@ -241,4 +243,4 @@ UserResult store_user_result(const Context& context, const Dataset& user_states,
   return result;
 }
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

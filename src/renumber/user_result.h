@@ -3,11 +3,11 @@
 #include "automaton/renumbering.h"
 #include "renumber/context.h"
 
-namespace dfamin::renumber {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 /// The result in the user's numbering. Its datasets are set on rank 0 only.
 struct UserResult {
-  StoredAutomaton output;  ///< Has permuted pieces within windows (automaton/output_window.h).
+  StoredAutomaton output;  ///< Has permuted pieces within windows (automaton/output_windows.h).
   Dataset state_map;
   Dataset user_output_states;  ///< The user's number of each state of the internal output.
 };
@@ -17,4 +17,4 @@ struct UserResult {
 UserResult store_user_result(const Context& context, const Dataset& user_states,
                              const StoredAutomaton& internal_output, const Dataset& internal_state_map);
 
-}  // namespace dfamin::renumber
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

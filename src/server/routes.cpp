@@ -169,8 +169,11 @@ HttpResponse submit_job(JobService& service, RouteRequest& request) {
   if (jump_mode == get_jump_modes().end()) {
     throw InvalidInputError("query parameter jumps: expected auto, off or forced");
   }
+  const auto id_bits = parse_parameter<std::uint32_t>(request, "id_bits", 32);
+  if (id_bits != 32 && id_bits != 64) throw InvalidInputError("query parameter id_bits: expected 32 or 64");
   SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
                         .jump_mode = jump_mode->second,
+                        .min_id_width = static_cast<IdWidth>(id_bits),
                         .priority = parse_parameter<std::int32_t>(request, "priority", 0),
                         .job_id = parse_parameter<JobId>(request, "job_id", 0),
                         .observed_job_id = parse_parameter<JobId>(request, "observed_job_id", 0),

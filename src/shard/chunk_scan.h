@@ -2,7 +2,7 @@
 
 #include "shard/shard.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 struct ChunkScan {
   Buffer<StateId> prefixes;  ///< For each owned chunk, the combination of the values of all lower chunks.
@@ -18,13 +18,13 @@ ChunkScan scan_chunks(const Shard& shard, Buffer<StateId> values, Combine combin
   StateId total = 0;
   if (shard.rank == 0) {
     for (std::uint32_t chunk = 0; chunk < shard.placement.get_chunk_count(); ++chunk) {
-      const StateLocation owner = shard.placement.locate_state(chunk << shard.chunk_bits);
+      const StateLocation owner = shard.placement.locate_state(shard.placement.get_first_state(chunk));
       StateId& value = outbox[owner.rank][owner.index >> shard.chunk_bits];
       value = std::exchange(total, StateId{combine(total, value)});
     }
   }
   Delivery<StateId> delivery = exchange_records(shard.communicator, outbox, {.summary = {total}});
-  return {std::move(delivery.messages[0]), delivery.summaries[0][0]};
+  return {std::move(delivery.messages[0]), to_id(delivery.summaries[0][0])};
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

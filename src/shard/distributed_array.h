@@ -5,7 +5,7 @@
 
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Whether a DistributedArray is one array that all ranks access in place.
 inline bool shares_arrays(const Shard& shard) { return shard.rank_count == 1 || shard.profile.shares_memory; }
@@ -100,4 +100,4 @@ class DistributedArray {
   std::shared_ptr<ArrayLookup<Value>> lookup_;  ///< Last, because its handler reads `values_`.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -4,10 +4,10 @@
 #include <array>
 #include <span>
 
-#include "automaton/types.h"
 #include "base/buffer.h"
+#include "rows/ids.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// How many iterations ahead a loop prefetches a random memory access.
 inline constexpr std::size_t kPrefetchDistance = 24;
@@ -16,9 +16,11 @@ inline constexpr std::size_t kPrefetchDistance = 24;
 /// first. See journal/single-machine.md.
 inline void prefetch_to_l2(const void* address) { __builtin_prefetch(address, /*rw=*/0, /*locality=*/1); }
 
-/// Sets `results[i]` to `*get_address(keys[i])`. `keys` may be `results` itself.
+/// Sets `results[i]` to `*get_address(key_range[i])`. The keys may be `results` itself.
 template <typename Value, typename GetAddress>
-void gather_addresses(std::span<const StateId> keys, GetAddress get_address, Buffer<Value>& results) {
+void gather_addresses(const std::ranges::contiguous_range auto& key_range, GetAddress get_address,
+                      Buffer<Value>& results) {
+  const std::span keys(key_range);
   results.resize(keys.size());
   // The addresses of a group are computed together, because each store of a result may alias their inputs.
   constexpr std::size_t kGroupSize = 16;
@@ -42,10 +44,10 @@ void gather_addresses(std::span<const StateId> keys, GetAddress get_address, Buf
 
 /// Sets `results[i]` to `values[get_index(keys[i])]`.
 template <typename Value, typename GetIndex>
-void gather_values(std::span<const Value> values, std::span<const StateId> keys, GetIndex get_index,
-                   Buffer<Value>& results) {
-  const auto get_address = [=](StateId key) { return &values[get_index(key)]; };
+void gather_values(std::span<const Value> values, const std::ranges::contiguous_range auto& keys,
+                   GetIndex get_index, Buffer<Value>& results) {
+  const auto get_address = [=](auto key) { return &values[get_index(key)]; };
   gather_addresses(keys, get_address, results);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -11,7 +11,7 @@
 #include "shard/lookup_plan.h"
 #include "shard/shard.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 template <typename Reply>
 struct LookupReplies {
@@ -66,10 +66,10 @@ class LookupService {
 
 /// A LookupService that replies with the elements of an array.
 template <Serializable Value>
-class ArrayLookup : LookupService<StateId, Value> {
+class ArrayLookup : LookupService<LocalIndex, Value> {
  public:
   ArrayLookup(Communicator& communicator, std::span<const Value> values)
-      : LookupService<StateId, Value>(communicator, [values](std::span<const StateId> indexes) {
+      : LookupService<LocalIndex, Value>(communicator, [values](std::span<const LocalIndex> indexes) {
           LookupReplies<Value> replies;
           gather_values(values, indexes, std::identity{}, replies.values);
           return replies;
@@ -78,7 +78,7 @@ class ArrayLookup : LookupService<StateId, Value> {
   /// Sets `results` to the owner's element for each original key of `plan`.
   void read_values(const LookupPlan& plan, Buffer<Value>& results, CallMode mode) const {
     const auto replies = this->fetch_replies(
-        plan, [](StateId index, std::uint32_t) { return index; }, mode);
+        plan, [](LocalIndex index, std::uint32_t) { return index; }, mode);
     gather_values<Value>(replies.values, plan.get_request_indexes(), std::identity{}, results);
   }
 };
@@ -118,4 +118,4 @@ Buffer<Value> look_up_states(const Shard& shard, std::span<const Value> values,
                         [&](StateId state) { return shard.placement.locate_state(state); });
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr unsigned kWordShift = 6;
@@ -62,10 +62,10 @@ LookupPlan::LookupPlan(Rank rank_count, std::span<const StateId> keys)
       keys_(list_distinct_keys(keys, find_maximum(keys), /*shift=*/0, request_indexes_)),
       local_indexes_(keys_.size()) {}
 
-Buffer<std::uint32_t> LookupPlan::find_minimums(std::span<const std::uint32_t> values) const {
-  Buffer<std::uint32_t> minimums(keys_.size(), std::numeric_limits<std::uint32_t>::max());
+Buffer<StateId> LookupPlan::find_minimums(std::span<const StateId> values) const {
+  Buffer<StateId> minimums(keys_.size(), kNoState);
   for (std::size_t index = 0; index < values.size(); ++index) {
-    std::uint32_t& minimum = minimums[request_indexes_[index]];
+    StateId& minimum = minimums[request_indexes_[index]];
     minimum = std::min(minimum, values[index]);
   }
   return minimums;
@@ -80,9 +80,9 @@ Outbox<LookupPlan::Bound> LookupPlan::lower_values(Communicator& communicator,
       });
   messages = exchange_records(communicator, messages).messages;
   for (const Buffer<Bound>& message : messages) {
-    for (const auto [index, bound] : message) values[index] = std::min(values[index], bound);
+    for (const auto [index, bound] : message) values[index] = std::min<StateId>(values[index], bound);
   }
   return messages;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

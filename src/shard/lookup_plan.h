@@ -4,9 +4,10 @@
 #include <span>
 
 #include "collective/collectives.h"
+#include "rows/ids.h"
 #include "shard/placement.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The requests for a list of keys. Each key is requested once, so a hot key costs its owner one request per
 /// rank. The requests ascend with their keys, which minimizes their encoded size and that of the replies.
@@ -14,7 +15,7 @@ class LookupPlan {
  public:
   struct Bound {
     LocalIndex index;
-    StateId value;
+    PackedId value;
   };
 
   /// `locate(key)` returns the StateLocation of a key.
@@ -77,7 +78,7 @@ class LookupPlan {
   LookupPlan(Rank rank_count, std::span<const StateId> keys);
 
   /// `values` has an element for each of the original keys. Returns their minimum for each request.
-  Buffer<std::uint32_t> find_minimums(std::span<const std::uint32_t> values) const;
+  Buffer<StateId> find_minimums(std::span<const StateId> values) const;
 
   Rank rank_count_;
   Buffer<std::uint32_t> request_indexes_;
@@ -86,4 +87,4 @@ class LookupPlan {
   Buffer<Run> runs_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

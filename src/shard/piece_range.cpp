@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-void require_adjacent(StateId end_state, StateId next_state) {
+void require_adjacent(StateNumber end_state, StateNumber next_state) {
   if (end_state != next_state) {
     throw CorruptDataError(
         fmt::format("dataset has a gap or an overlap at state {}", std::min(end_state, next_state)));
@@ -13,17 +13,18 @@ void require_adjacent(StateId end_state, StateId next_state) {
 }
 
 /// Returns the first position of each rank, and then `state_count`.
-std::vector<std::uint64_t> divide_positions(const Shard& shard, StateId state_count) {
+std::vector<std::uint64_t> divide_positions(const Shard& shard, StateNumber state_count) {
   std::vector<std::uint64_t> bounds{0};
   for (Rank rank = 0; rank < shard.rank_count; ++rank)
-    bounds.push_back(shard.placement.get_shares().get_first_value(rank + 1, 32) * state_count >> 32);
+    bounds.push_back(static_cast<StateNumber>(
+        Uint128{shard.placement.get_shares().get_first_value(rank + 1, 32)} * state_count >> 32));
   return bounds;
 }
 
 /// The positions from the first piece of a range to its last.
 struct Extent {
-  StateId first_state = 0;
-  StateId end_state = 0;
+  StateNumber first_state = 0;
+  StateNumber end_state = 0;
 };
 
 Extent join_pieces(std::span<const PieceLocation> pieces) {
@@ -40,7 +41,7 @@ void require_coverage(const Shard& shard, std::span<const PieceRange> ranges) {
   for (const PieceRange& range : ranges) extents[0].push_back(join_pieces(range.get_locations()));
   extents = exchange_records(shard.communicator, extents).messages;
   for (std::size_t index = 0; index < ranges.size() && shard.rank == 0; ++index) {
-    StateId end_state = 0;
+    StateNumber end_state = 0;
     for (const Buffer<Extent>& message : extents) {
       if (const Extent extent = message[index]; extent.end_state != 0)
         require_adjacent(std::exchange(end_state, extent.end_state), extent.first_state);
@@ -60,7 +61,7 @@ std::vector<PieceRange> PieceRange::locate_automata(const Shard& shard,
     datasets.push_back(&automaton->rows);
     bounds.push_back(divide_positions(shard, automaton->shape.state_count));
   }
-  const auto get_rank = [&](std::size_t dataset, StateId state) {
+  const auto get_rank = [&](std::size_t dataset, StateNumber state) {
     const auto inner_bounds = std::span(bounds[dataset]).subspan(1, shard.rank_count - 1);
     return static_cast<Rank>(std::ranges::upper_bound(inner_bounds, state) - inner_bounds.begin());
   };
@@ -116,4 +117,4 @@ std::vector<Piece> PieceRange::read_batch(std::size_t batch, const PieceFilter& 
   return pieces;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

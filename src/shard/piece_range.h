@@ -4,9 +4,9 @@
 
 #include "shard/shard_io.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// One rank's share of a stored automaton, whose pieces may be permuted (automaton/row_set.h). Unlike the
+/// One rank's share of a stored automaton, whose pieces may be permuted (rows/row_set.h). Unlike the
 /// chunks of a Shard, it is a single range of positions, whose rows have more targets in common.
 class PieceRange {
  public:
@@ -46,4 +46,4 @@ class PieceRange {
   std::vector<std::size_t> batch_ends_;   ///< Offsets into `locations_`.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -8,7 +8,7 @@
 #include "shard/range_reader.h"
 #include "shard/task_queue.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 bool needs_read(const TaskPiece& piece) {
@@ -208,4 +208,4 @@ void run_piece_tasks(const Shard& shard, std::vector<PieceTask> tasks, const Tas
   TaskRunner(shard, std::move(tasks), processor).run_tasks();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

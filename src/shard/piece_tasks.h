@@ -2,10 +2,10 @@
 // that are behind. journal/piece-tasks.md has the measurements.
 #pragma once
 
-#include "automaton/packed_rows.h"
+#include "rows/packed_rows.h"
 #include "shard/shard_io.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A piece of rows, in the most convenient form at hand. If it has none, it is read from `location`.
 struct TaskPiece {
@@ -37,7 +37,7 @@ struct PieceTask {
     return {reinterpret_cast<const Value*>(bytes.data()), bytes.size() / sizeof(Value)};
   }
 
-  StateId first_state = 0;
+  StateNumber first_state = 0;
   std::vector<TaskPiece> pieces;
   std::vector<TaskColumn> columns;
   bool is_stolen = false;
@@ -66,4 +66,4 @@ struct TaskProcessor {
 /// of exactly one rank. Uses and updates Shard::rank_speeds.
 void run_piece_tasks(const Shard& shard, std::vector<PieceTask> tasks, const TaskProcessor& processor);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -17,13 +17,13 @@ std::vector<Rank> list_ranks(Rank rank_count) {
   return ranks;
 }
 
-/// Consecutive chunks share targets, so dealing them in runs halves the traffic. Longer runs gain little
+/// Consecutive chunks share targets, so assigning them in runs halves the traffic. Longer runs gain little
 /// more, and fewer cycles would unbalance the rounds. See journal/scaling.md.
 constexpr std::uint64_t kChunksPerRun = 8;
 constexpr std::uint64_t kMinCycleCount = 40;
 
 /// Returns the shard of each run.
-std::vector<Rank> deal_runs(std::uint64_t chunk_count, std::span<const MemoryShare> shares) {
+std::vector<Rank> assign_runs(std::uint64_t chunk_count, std::span<const MemoryShare> shares) {
   const std::uint64_t total_share = std::accumulate(shares.begin(), shares.end(), std::uint64_t{0});
   const std::uint64_t cycle_count =
       std::max(chunk_count * kFullShare / (kChunksPerRun * total_share), kMinCycleCount);
@@ -67,12 +67,18 @@ Placement::Placement(const Shape& shape, std::span<const Rank> shard_ranks,
   std::vector<std::uint32_t> chunk_counts(rank_count);
   chunk_locations_.resize(((shape.state_count - 1) >> chunk_bits_) + 1);
   const std::uint64_t chunk_count = chunk_locations_.size();
-  const std::vector<Rank> run_shards = deal_runs(chunk_count, shard_shares);
+  const std::vector<Rank> run_shards = assign_runs(chunk_count, shard_shares);
   for (std::uint64_t chunk = 0; chunk < chunk_count; ++chunk) {
     const std::uint64_t run = chunk * run_shards.size() / chunk_count;
     Rank rank = shard_ranks[run_shards[run]];
     if (rank == kNoRank) rank = find_substitute(run, shard_ranks, shard_shares);
-    chunk_locations_[chunk] = {rank, LocalIndex(chunk_counts[rank]++ << chunk_bits_)};
+    const std::uint64_t first_index = std::uint64_t{chunk_counts[rank]++} << chunk_bits_;
+    if (first_index > UINT32_MAX) {
+      throw std::length_error(
+          fmt::format("a rank would have over 2^32 of the {} states; use more than {} threads",
+                      shape.state_count, rank_count));
+    }
+    chunk_locations_[chunk] = {rank, LocalIndex(first_index)};
   }
   max_owned_count_ = std::ranges::max(chunk_counts);
 }

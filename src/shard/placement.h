@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "automaton/types.h"
+#include "base/bits.h"
 #include "base/typed_index.h"
 #include "shard/rank_shares.h"
 
@@ -24,10 +25,10 @@ struct StateLocation {
 
 /// Assigns the chunks of an automaton to ranks. Immutable, so the ranks of a node share one instance.
 ///
-/// Short runs of chunks are dealt to shards in cycles, and a job starts with one shard per rank. When a rank
-/// is lost its shard becomes vacant, and the chunks of vacant shards are spread over all others by hashing.
-/// So a survivor keeps every chunk that it had, and the lost work spreads over all survivors. A shard
-/// with less than a full share skips some of the cycles.
+/// Short runs of chunks are assigned to shards in cycles, and a job starts with one shard per rank. When a
+/// rank is lost its shard becomes vacant, and the chunks of vacant shards are spread over all others by
+/// hashing. So a survivor keeps every chunk that it had, and the lost work spreads over all survivors. A
+/// shard with less than a full share skips some of the cycles.
 class Placement {
  public:
   /// `shard_ranks[s]` is the rank of shard s, or kNoRank if it is vacant. Each rank occurs exactly once.
@@ -41,7 +42,7 @@ class Placement {
   Placement place_shape(const Shape& shape) const;
 
   const Shape& get_shape() const { return shape_; }
-  void set_start_state(StateId start_state) { shape_.start_state = start_state; }
+  void set_start_state(StateNumber start_state) { shape_.start_state = start_state; }
   unsigned get_chunk_bits() const { return chunk_bits_; }
   std::uint32_t get_chunk_count() const { return static_cast<std::uint32_t>(chunk_locations_.size()); }
   /// The largest number of chunks that one rank owns.
@@ -50,9 +51,11 @@ class Placement {
   /// For the work that is assigned by a hash instead of by state.
   const RankShares& get_shares() const { return shares_; }
 
-  StateLocation locate_state(StateId state) const {
+  StateNumber get_first_state(StateNumber chunk) const { return chunk << chunk_bits_; }
+
+  StateLocation locate_state(StateNumber state) const {
     const StateLocation chunk = chunk_locations_[state >> chunk_bits_];
-    return {chunk.rank, chunk.index.add_offset(state & ((StateId{1} << chunk_bits_) - 1))};
+    return {chunk.rank, chunk.index.add_offset(get_low_bits(state) & ((1U << chunk_bits_) - 1))};
   }
 
  private:

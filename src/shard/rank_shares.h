@@ -24,7 +24,7 @@ class RankShares {
     }
   }
 
-  Rank get_rank_count() const { return first_slots_.size() - 1; }
+  Rank get_rank_count() const { return static_cast<Rank>(first_slots_.size() - 1); }
   MemoryShare get_share(Rank rank) const { return first_slots_[rank + 1] - first_slots_[rank]; }
 
   Rank find_owner(std::uint64_t value, unsigned bit_count) const {

@@ -2,33 +2,30 @@
 
 #include <algorithm>
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-Shard::Shard(Communicator& communicator, SegmentStore& store, const Placement& placement,
-             const ExecutionProfile& profile)
-    : communicator(communicator),
-      store(store),
-      placement(placement),
-      profile(profile),
-      shape(placement.get_shape()),
+Shard::Shard(const RankEnvironment& environment)
+    : RankEnvironment(environment),
+      shape(IdShape::narrow_shape(placement.get_shape())),
       rank(communicator.get_rank()),
       rank_count(communicator.get_rank_count()),
       chunk_bits(placement.get_chunk_bits()) {
+  // In shared memory, a state is also a 32-bit index of an array.
+  if (get_id_width(shape.state_count) == IdWidth::k64) profile.shares_memory = false;
   for (std::uint32_t chunk = 0; chunk < placement.get_chunk_count(); ++chunk) {
-    const StateId first_state = chunk << chunk_bits;
+    const StateId first_state = to_id(placement.get_first_state(chunk));
     if (placement.locate_state(first_state).rank != rank) continue;
-    const StateId state_count = std::min(StateId{1} << chunk_bits, shape.state_count - first_state);
+    const LocalCount state_count =
+        narrow_cast(std::min(StateCount{1} << chunk_bits, shape.state_count - first_state));
     chunks.push_back({first_state, state_count, LocalIndex(local_state_count)});
     local_state_count += state_count;
   }
 }
 
 Shard::Shard(const Shard& base, Communicator& communicator, SegmentStore& store, const Placement& placement)
-    : Shard(communicator, store, placement, base.profile) {
-  memory = base.memory;
+    : Shard(
+          {communicator, store, placement, base.profile, base.memory, base.report_step, base.report_theft}) {
   rank_speeds = base.rank_speeds;
-  report_step = base.report_step;
-  report_theft = base.report_theft;
 }
 
 std::vector<std::span<const Chunk>> plan_balanced_batches(const Shard& shard, std::size_t chunks_per_batch) {
@@ -42,4 +39,4 @@ std::vector<std::span<const Chunk>> plan_balanced_batches(const Shard& shard, st
   return batches;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -5,27 +5,27 @@
 #include <span>
 #include <vector>
 
-#include "base/segment_store.h"
 #include "collective/collectives.h"
-#include "shard/execution_profile.h"
-#include "shard/placement.h"
-#include "shard/rank_memory.h"
+#include "rows/ids.h"
+#include "shard/rank_environment.h"
 #include "shard/rank_speeds.h"
-#include "shard/step.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// One chunk that a rank owns.
 struct Chunk {
   StateId first_state = 0;
-  StateId state_count = 0;
+  LocalCount state_count = 0;
   LocalIndex first_index{};  ///< Its index in Shard::chunks, times the chunk size.
 };
 
 /// One rank's share of a job: the input states that it owns, and its access to other ranks and to storage.
-struct Shard {
+struct Shard : RankEnvironment {
+  /// Throws std::overflow_error if the automaton needs wider IDs.
+  explicit Shard(const RankEnvironment& environment);
   Shard(Communicator& communicator, SegmentStore& store, const Placement& placement,
-        const ExecutionProfile& profile = {});
+        const ExecutionProfile& profile = {})
+      : Shard(RankEnvironment{communicator, store, placement, profile}) {}
   /// The share of the rank of `base` in another automaton of the same job.
   Shard(const Shard& base, SegmentStore& store, const Placement& placement)
       : Shard(base, base.communicator, store, placement) {}
@@ -36,25 +36,18 @@ struct Shard {
     return chunk.first_state + (index - chunk.first_index);
   }
 
-  Communicator& communicator;
-  SegmentStore& store;
-  const Placement& placement;
-  ExecutionProfile profile;
-  Shape shape;
+  IdShape shape;
   Rank rank;
   Rank rank_count;
   unsigned chunk_bits;
   std::vector<Chunk> chunks;  ///< Ascending. May be empty.
-  StateId local_state_count = 0;
-  RankMemory memory;
+  LocalCount local_state_count = 0;
+
   std::shared_ptr<RankSpeeds> rank_speeds = std::make_shared<RankSpeeds>();  ///< For run_piece_tasks.
-  std::function<void(const Step&)> report_step = [](const Step&) {};  ///< Does not block or communicate.
-  /// Called for the first tasks that this rank steals in each run_piece_tasks.
-  std::function<void(Rank victim, std::size_t task_count)> report_theft = [](Rank, std::size_t) {};
 };
 
 /// Cuts this rank's chunks into batches of `chunks_per_batch`, or 1 if that is 0. Empty batches at the end
 /// make their number equal on all ranks.
 std::vector<std::span<const Chunk>> plan_balanced_batches(const Shard& shard, std::size_t chunks_per_batch);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -8,7 +8,7 @@
 
 #include "base/record_codec.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 template <typename Item>
@@ -41,7 +41,7 @@ void LoadedPiece::spill_bytes(ScratchWriter& writer) {
 
 std::vector<std::vector<PieceLocation>> distribute_pieces(
     const Shard& shard, std::span<const Dataset* const> datasets,
-    const std::function<Rank(std::size_t, StateId)>& get_rank) {
+    const std::function<Rank(std::size_t, StateNumber)>& get_rank) {
   Outbox<DatasetItem<DatasetSegment>> assignments(shard.rank_count);
   for (std::size_t dataset = 0; dataset < datasets.size() && shard.rank == 0; ++dataset) {
     const Dataset& segments = *datasets[dataset];
@@ -74,7 +74,7 @@ void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> p
   auto piece = pieces.begin();
   for (const Chunk& chunk : shard.chunks) {
     const StateId end_state = chunk.first_state + chunk.state_count;
-    for (StateId state = chunk.first_state; state < end_state; state += (piece++)->row_count) {
+    for (StateNumber state = chunk.first_state; state < end_state; state += (piece++)->row_count) {
       if (piece == pieces.end() || piece->first_state != state || piece->row_count > end_state - state) {
         throw CorruptDataError(fmt::format("dataset has no valid piece that starts at state {}", state));
       }
@@ -87,9 +87,9 @@ void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> p
 
 std::vector<std::vector<PieceLocation>> locate_owned_pieces(const Shard& shard,
                                                             std::span<const Dataset* const> datasets) {
-  const auto get_rank = [&](std::size_t /*dataset*/, StateId state) {
+  const auto get_rank = [&](std::size_t /*dataset*/, StateNumber state) {
     // The last owner rejects a piece beyond the last state, after the collective operations.
-    return shard.placement.locate_state(std::min(state, shard.shape.state_count - 1)).rank;
+    return shard.placement.locate_state(std::min<StateNumber>(state, shard.shape.state_count - 1)).rank;
   };
   std::vector<std::vector<PieceLocation>> lists = distribute_pieces(shard, datasets, get_rank);
   for (const std::vector<PieceLocation>& pieces : lists) require_chunk_coverage(shard, pieces);
@@ -146,9 +146,10 @@ std::vector<Bytes> read_located_columns(const Shard& shard, std::span<const std:
 void append_column(const Shard& shard, ByteSpan records, std::size_t record_size, DatasetWriter& writer) {
   for (const Chunk& chunk : shard.chunks) {
     const ByteSpan piece = records.subspan(chunk.first_index * record_size, chunk.state_count * record_size);
-    writer.add_piece(
-        chunk.first_state, chunk.state_count,
-        is_encoded(record_size) ? encode_records(piece, record_size / sizeof(std::uint32_t)) : piece);
+    writer.add_piece(chunk.first_state, chunk.state_count,
+                     is_encoded(record_size)
+                         ? encode_records(piece, narrow_cast(record_size / sizeof(std::uint32_t)))
+                         : piece);
   }
   writer.flush_segment();
 }
@@ -162,4 +163,4 @@ Dataset write_column_bytes(const Shard& shard, ByteSpan records, std::size_t rec
   return dataset;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -8,7 +8,7 @@
 #include "automaton/dataset.h"
 #include "shard/shard.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A piece that stays on this rank after it was read.
 struct LoadedPiece : Piece {
@@ -33,7 +33,7 @@ struct LoadedPiece : Piece {
 /// rank's pieces of each dataset in ascending order. Each directory is read by one rank.
 std::vector<std::vector<PieceLocation>> distribute_pieces(
     const Shard& shard, std::span<const Dataset* const> datasets,
-    const std::function<Rank(std::size_t, StateId)>& get_rank);
+    const std::function<Rank(std::size_t, StateNumber)>& get_rank);
 
 /// Throws CorruptDataError unless the ascending `pieces` cover this rank's chunks exactly. Not collective.
 void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> pieces);
@@ -82,4 +82,4 @@ Dataset write_column(const Shard& shard, std::span<const Record> records, Retent
   return write_column_bytes(shard, std::as_bytes(records), sizeof(Record), retention);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

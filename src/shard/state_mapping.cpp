@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 StateMapping::StateMapping(const Shard& shard, const Shape& shape, std::size_t batch_size)
     : placement_(shard.placement.place_shape(shape)),
@@ -37,7 +37,7 @@ void StateMapping::visit_batches(std::span<const StateId> states, std::size_t ba
     for (; offset < end_offset; ++offset) {
       if (states[offset] < shard_.shape.state_count) {
         keys[count] = states[offset];
-        offsets[count++] = offset;
+        offsets[count++] = narrow_cast(offset);
       } else if (states[offset] != kNoState) {
         throw CorruptDataError(fmt::format("state is {}, expected less than state_count {}", states[offset],
                                            shard_.shape.state_count));
@@ -54,7 +54,7 @@ void StateMapping::lower_values(std::span<const StateId> states, std::span<const
     values_.lower_values(keys, key_bounds);
   };
   // This exchange also waits for the constructors of all ranks.
-  const auto batch_count = static_cast<std::uint32_t>(states.size() / batch_size_ + 1);
+  const auto batch_count = narrow_cast(states.size() / batch_size_ + 1);
   visit_batches(states, std::ranges::max(exchange_summaries(shard_.communicator, {batch_count}))[0],
                 lower_batch);
   exchange_summaries(shard_.communicator, {});
@@ -69,4 +69,4 @@ void StateMapping::map_states(std::span<StateId> states) const {
   visit_batches(states, states.size() / batch_size_ + 1, map_batch);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,7 +2,7 @@
 
 #include "shard/distributed_array.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A distributed function from the states of an automaton to states or kNoState. All ranks write it together,
 /// and then each reads it at its own pace. An operation on a state that is out of range throws
@@ -40,4 +40,4 @@ class StateMapping {
   DistributedArray<StateId> values_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,7 +2,7 @@
 
 #include "base/record_codec.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::size_t kMaxTheftBytes = 16 << 20;
@@ -30,7 +30,7 @@ Bytes encode_task(PieceTask task, const TaskProcessor& processor) {
 }
 
 PieceTask decode_task(ByteReader& reader) {
-  PieceTask task{.first_state = reader.read_value<StateId>(), .is_stolen = true};
+  PieceTask task{.first_state = reader.read_value<StateNumber>(), .is_stolen = true};
   const auto [piece_count, column_count] = reader.read_value<std::array<std::size_t, 2>>();
   while (task.pieces.size() < piece_count)
     task.pieces.push_back({reader.read_value<PieceLocation>(), share_bytes(reader.read_array<Bytes>())});
@@ -102,4 +102,4 @@ std::optional<std::vector<PieceTask>> TaskQueue::steal_tasks(Rank victim) {
   return tasks;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

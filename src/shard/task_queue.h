@@ -5,7 +5,7 @@
 #include "collective/rank_service.h"
 #include "shard/piece_tasks.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Each rank tries to steal from this many others, so as many can help a slow one.
 inline constexpr Rank kMaxVictimCount = 8;
@@ -48,4 +48,4 @@ class TaskQueue {
   RankService service_;  ///< Last, because its handler uses the other members.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

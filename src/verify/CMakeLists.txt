@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_shard absl::flat_hash_map)
+dfamin_add_id_module(LIBRARIES dfamin_shard absl::flat_hash_map)

@@ -4,7 +4,7 @@
 #include "verify/kernels/quotient_reader.h"
 #include "verify/progress.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// What all checks of one rank share.
 struct Context {
@@ -39,4 +39,4 @@ struct OutputArray : DistributedArray<Value, OutputLayout> {
                                               context.layout.get_local_count()) {}
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -8,7 +8,7 @@
 #include "base/format_version.h"
 #include "base/hash.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 constexpr std::size_t kBalanceCounter = 2;
@@ -17,7 +17,8 @@ class PeerFailure : public std::exception {};
 
 std::uint32_t hash_message(ByteSpan message, Rank source, Rank destination) {
   if (message.empty()) return 0;
-  return XXH3_64bits_withSeed(message.data(), message.size(), mix_bits(source * kMaxRankCount + destination));
+  return get_low_bits(
+      XXH3_64bits_withSeed(message.data(), message.size(), mix_bits(source * kMaxRankCount + destination)));
 }
 
 /// Starts every operation with an exchange whose route is always the same. A rank that has
@@ -42,7 +43,7 @@ class CheckedCommunicator : public Communicator {
     if (std::ranges::any_of(delivery.summaries, [](const Summary& summary) { return summary.back() != 0; })) {
       throw PeerFailure();
     }
-    if (static_cast<std::uint32_t>(sum_summaries(delivery.summaries, kBalanceCounter)) != 0)
+    if (get_low_bits(sum_summaries(delivery.summaries, kBalanceCounter)) != 0)
       fail_check("an exchange delivered other messages than the ranks sent");
     for (Rank rank = 0; rank < delivery.messages.size(); ++rank)
       balance_ -= hash_message(delivery.messages[rank], rank, get_rank());
@@ -107,4 +108,4 @@ void run_with_failure_propagation(const Shard& shard, const std::function<void(c
   throw VerificationError(std::string(view_as_text(first_message)));
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -7,7 +7,7 @@
 
 #include "shard/shard.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 template <typename... Arguments>
 [[noreturn, gnu::cold, gnu::noinline]] void fail_check(fmt::format_string<Arguments...> format,
@@ -20,4 +20,4 @@ template <typename... Arguments>
 /// VerificationError with the message of the lowest such rank.
 void run_with_failure_propagation(const Shard& shard, const std::function<void(const Shard&)>& run_checks);
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

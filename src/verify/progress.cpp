@@ -4,7 +4,9 @@
 
 #include <random>
 
-namespace dfamin::verify {
+#include "automaton/stored_numbers.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// Progress of another version is ignored. The sums of version 7 can cover rows beyond its positions.
@@ -16,14 +18,14 @@ std::uint64_t fingerprint_task(const VerificationTask& task) {
   writer.write_value(kProgressVersion);
   for (const Dataset* dataset : {&task.input.rows, &quotient.output.rows, &quotient.state_map,
                                  &quotient.lineage, &quotient.search_depths}) {
-    writer.write_array(*dataset);
+    write_dataset(writer, *dataset, kIdWidth);
   }
   for (const JumpCertificate& jump : quotient.jumps) {
     writer.write_value(std::array{jump.round, static_cast<std::uint32_t>(jump.rule), jump.symbol});
-    writer.write_array(jump.records);
+    write_dataset(writer, jump.records, kIdWidth);
   }
   writer.write_value(std::array<std::uint64_t, 2>{quotient.traces.seed, quotient.traces.pass_count});
-  for (const Dataset& pass : quotient.traces.passes) writer.write_array(pass);
+  for (const Dataset& pass : quotient.traces.passes) write_dataset(writer, pass, kIdWidth);
   const Bytes bytes = writer.take_bytes();
   return XXH3_64bits(bytes.data(), bytes.size());
 }
@@ -64,7 +66,7 @@ Progress::SavedChecks::SavedChecks(ByteReader& reader, const Quotient& quotient)
     : positions(get_signature_check(quotient) + 1) {
   for (StateId& position : positions) position = reader.read_value<StateId>();
   row_sums = reader.read_value<Totals::RowSums>();
-  unproved_states = reader.read_array<Dataset>();
+  unproved_states = read_dataset(reader, kIdWidth);
   key_segments = reader.read_array<std::vector<SegmentRef>>();
   key_balance = reader.read_value<Uint128>();
 }
@@ -88,7 +90,7 @@ Progress::Progress(const Shard& shard, const VerificationTask& task, ByteSpan in
 }
 
 Totals Progress::reduce_totals() {
-  const std::uint32_t milliseconds = (task_.get_time() - last_save_time_) / std::chrono::milliseconds(1);
+  const std::uint64_t milliseconds = (task_.get_time() - last_save_time_) / std::chrono::milliseconds(1);
   Outbox<Totals> outbox(shard_.rank_count, {totals});
   const Delivery<Totals> delivery =
       exchange_records(shard_.communicator, outbox, {.summary = {milliseconds}});
@@ -123,14 +125,14 @@ void Progress::save_state() {
   writer.write_array(multiset_key_);
   for (const StateId position : positions_) writer.write_value(position);
   writer.write_value(row_sums_);
-  writer.write_array(unproved_states);
+  write_dataset(writer, unproved_states, kIdWidth);
   writer.write_array(key_segments);
   writer.write_value(key_balance_);
   task_.save_progress(writer.take_bytes());
   last_save_time_ = task_.get_time();
 }
 
-void Progress::report_position(std::uint32_t check, StateId end_state, StateId state_count) const {
+void Progress::report_position(std::uint32_t check, StateId end_state, StateCount state_count) const {
   const std::uint32_t last_check = get_signature_check(task_.quotient);
   const bool skips_traces = check == kInputCheck && task_.quotient.traces.pass_count == 0;
   constexpr std::array kNames = {"checking the input rows", "checking the hash rounds", "checking a jump"};
@@ -138,9 +140,10 @@ void Progress::report_position(std::uint32_t check, StateId end_state, StateId s
                       end_state, state_count, last_check - check - (skips_traces ? 1 : 0)});
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
 
-std::vector<dfamin::SegmentRef> dfamin::list_saved_segments(const VerificationTask& task) {
+std::vector<dfamin::SegmentRef> dfamin::DFAMIN_ID_NAMESPACE::list_saved_segments(
+    const VerificationTask& task) {
   ByteReader reader(task.saved_progress);
   if (task.saved_progress.empty() ||
       reader.read_value<verify::Progress::Header>().task_fingerprint != verify::fingerprint_task(task))

@@ -7,14 +7,14 @@
 #include "verify/kernels/multiset_hash.h"
 #include "verify/verify.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// The checks that sweep over rows have numbers: the input, the traces, one per jump, and the signatures.
 inline constexpr std::uint32_t kInputCheck = 0;
 inline constexpr std::uint32_t kTraceCheck = 1;
 inline constexpr std::uint32_t kFirstJumpCheck = 2;
 inline std::uint32_t get_signature_check(const Quotient& quotient) {
-  return kFirstJumpCheck + quotient.jumps.size();
+  return narrow_cast(kFirstJumpCheck + quotient.jumps.size());
 }
 
 /// All sums of the checks, so that one exchange reduces them.
@@ -36,11 +36,12 @@ struct Totals {
   Uint128 term_balance = 0;       ///< The same for the traces and the jumps.
   std::uint64_t output_digest = 0;
   std::uint64_t state_map_digest = 0;
-  StateId reachable_state_count = 0;
-  StateId root_count = 0;
+  std::uint64_t reachable_state_count = 0;
+  std::uint64_t root_count = 0;
   std::uint64_t active_record_count = 0;  ///< Of all jumps.
   std::uint64_t subblock_count = 0;
   std::uint64_t key_count = 0;  ///< Of signatures.
+  std::uint64_t padding = 0;    ///< Makes the record Serializable.
 };
 
 /// The state of the checks that outlives an interruption. Its saved form is independent of the placement.
@@ -80,7 +81,7 @@ class Progress {
   void save_state();
 
   /// Shows users that `check` has checked `end_state` of its `state_count` rows.
-  void report_position(std::uint32_t check, StateId end_state, StateId state_count) const;
+  void report_position(std::uint32_t check, StateId end_state, StateCount state_count) const;
 
   Totals totals;                         ///< This rank's share.
   Dataset unproved_states;               ///< Of ReachabilityCheck. Meaningful on rank 0.
@@ -104,7 +105,8 @@ class Progress {
     Uint128 key_balance = 0;
   };
 
-  friend std::vector<SegmentRef> dfamin::list_saved_segments(const VerificationTask& task);
+  friend std::vector<SegmentRef> dfamin::DFAMIN_ID_NAMESPACE::list_saved_segments(
+      const VerificationTask& task);
 
   const Shard& shard_;
   const VerificationTask& task_;
@@ -117,4 +119,4 @@ class Progress {
   std::chrono::milliseconds unsaved_time_{};
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,8 +1,9 @@
 #include "verify/renumbering.h"
 
-#include "automaton/digest.h"
-#include "automaton/output_window.h"
-#include "automaton/row_codec.h"
+#include "automaton/output_windows.h"
+#include "rows/row_codec.h"
+#include "rows/row_digest.h"
+#include "rows/row_set.h"
 #include "shard/piece_range.h"
 #include "shard/piece_tasks.h"
 #include "shard/state_mapping.h"
@@ -12,7 +13,7 @@
 #include "verify/kernels/expanded_rows.h"
 #include "verify/kernels/multiset_hash.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace verify {
 namespace {
 
@@ -64,8 +65,10 @@ struct LoadedColumn {
 /// Collective. `datasets[i]` has a value for each state of `shards[i]`.
 std::vector<LoadedColumn> load_columns(std::span<const Shard* const> shards,
                                        std::span<const Dataset* const> datasets) {
-  const auto get_rank = [&](std::size_t index, StateId state) {
-    return shards[index]->placement.locate_state(std::min(state, shards[index]->shape.state_count - 1)).rank;
+  const auto get_rank = [&](std::size_t index, StateNumber state) {
+    return shards[index]
+        ->placement.locate_state(std::min<StateNumber>(state, shards[index]->shape.state_count - 1))
+        .rank;
   };
   std::vector<LoadedColumn> columns;
   std::vector<PieceLocation> all_pieces;
@@ -101,7 +104,7 @@ class CheckedColumn {
 
   /// As StateMapping::map_states.
   void map_states(std::span<StateId> states) const {
-    const StateId state_count = get_shard().shape.state_count;
+    const StateCount state_count = get_shard().shape.state_count;
     Buffer<StateId> values;
     for (std::size_t batch_count = states.size() / batch_size_ + 1; batch_count > 0; --batch_count) {
       Buffer<StateId> keys(states.first(states.size() / batch_count));
@@ -167,7 +170,7 @@ class RenumberingCheck {
          const PieceLocation& piece : state_map.pieces) {
       const std::span<const StateId> values = remaining.first(piece.row_count);
       remaining = remaining.subspan(piece.row_count);
-      hasher_.add_pairs(list_numbers(piece.first_state, piece.row_count), values, totals_.user_state_map);
+      hasher_.add_pairs(list_states(piece.first_state, piece.row_count), values, totals_.user_state_map);
       pieces.push_back({piece, digest_state_map(piece.first_state, values)});
       totals_.state_map_digest += pieces.back().digest;
     }
@@ -177,7 +180,7 @@ class RenumberingCheck {
   /// Collective. Hashes the rows of all automata. Returns the pieces of the user's output that this rank has
   /// hashed.
   Buffer<VerifiedPiece> add_rows() {
-    StateId start_state = task_.internal_input.shape.start_state;
+    StateId start_state = to_id(task_.internal_input.shape.start_state);
     if (user_states_ != nullptr) user_states_->map_states({&start_state, 1});
     if (start_state != shard_.shape.start_state)
       fail_check("renumbering: the start state is {}, expected {}", start_state, shard_.shape.start_state);
@@ -272,7 +275,8 @@ class RenumberingCheck {
         .require_single_window(location.first_state, set);
     totals_.min_window_count = std::min(totals_.min_window_count, set.window_count);
     totals_.max_window_count = std::max(totals_.max_window_count, set.window_count);
-    output_pieces_.push_back({location, digest_table(set.states, table_, shard_.profile.digest_formula)});
+    output_pieces_.push_back({location, digest_table(ranges_[kUserOutput].get_shape(), set.states, table_,
+                                                     shard_.profile.digest_formula)});
     totals_.output_digest += output_pieces_.back().digest;
   }
 
@@ -285,7 +289,7 @@ class RenumberingCheck {
     for (const PieceTask& task : batch) {
       if (get_automaton(task) != automaton) continue;
       const TaskPiece* piece = pieces.emplace_back(task.pieces.data());
-      states.append(list_numbers(piece->location.first_state, piece->location.row_count));
+      states.append(list_states(piece->location.first_state, piece->location.row_count));
       states.append(piece->rows->patch_targets);
     }
     if (user_states != nullptr && !states.empty()) user_states->map_states(states);
@@ -305,7 +309,7 @@ class RenumberingCheck {
   MultisetHasher hasher_;
   std::vector<PieceRange> ranges_;
   std::vector<RowSetCodec> codecs_;
-  Buffer<std::uint32_t> table_;  ///< Of the last hashed piece.
+  Buffer<StateId> table_;  ///< Of the last hashed piece.
   Buffer<VerifiedPiece> output_pieces_;
   RenumberingTotals totals_;
 };
@@ -345,4 +349,4 @@ VerifiedResult verify_renumbering(const Shard& shard, const RenumberingTask& tas
   return result;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

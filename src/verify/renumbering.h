@@ -5,7 +5,7 @@
 #include "automaton/renumbering.h"
 #include "verify/verify.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The datasets are meaningful on rank 0 only. All other fields are equal on all ranks.
 struct RenumberingTask {
@@ -25,4 +25,4 @@ void verify_copy(const Shard& shard, const RenumberingTask& task);
 VerifiedResult verify_renumbering(const Shard& shard, const RenumberingTask& task,
                                   const StoredAutomaton& output, const Dataset& state_map);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

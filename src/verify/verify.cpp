@@ -1,7 +1,7 @@
 // The order of the checks. Each file of checks/ states one property, and kernels/ has the fast code.
 #include "verify/verify.h"
 
-#include "automaton/digest.h"
+#include "rows/row_digest.h"
 #include "verify/checks/equivalence.h"
 #include "verify/checks/input.h"
 #include "verify/checks/jumps.h"
@@ -12,14 +12,14 @@
 #include "verify/checks/traces.h"
 #include "verify/kernels/member_counts.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace verify {
 namespace {
 
 /// The columns of the input sweep, by LocalIndex.
 struct InputColumns {
   Buffer<StateId> state_map;
-  Buffer<std::uint32_t> search_depths;  ///< Empty if none are stored.
+  Buffer<SearchDepth> search_depths;  ///< Empty if none are stored.
 };
 
 /// Collective. Lists the pieces of the state map in `verified`.
@@ -31,10 +31,10 @@ InputColumns read_input_columns(const Shard& shard, const Quotient& quotient, Pr
   std::vector<Bytes> records = read_located_columns(shard, pieces, sizeof(StateId));
   records.resize(2);
   InputColumns columns{std::move(records[0]).reinterpret_as<StateId>(),
-                       std::move(records[1]).reinterpret_as<std::uint32_t>()};
+                       std::move(records[1]).reinterpret_as<SearchDepth>()};
   const StateId* entry = columns.state_map.data();
   for (const PieceLocation& piece : pieces[0]) {
-    verified.push_back({piece, digest_state_map(piece.first_state, {entry, piece.row_count})});
+    verified.push_back({piece, digest_state_map(piece.first_state, std::span(entry, piece.row_count))});
     progress.totals.state_map_digest += verified.back().digest;
     entry += piece.row_count;
   }
@@ -168,4 +168,4 @@ VerifiedResult verify_quotient(const Shard& shard, const VerificationTask& task)
   return result;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

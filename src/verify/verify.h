@@ -9,15 +9,10 @@
 #include "automaton/certificate.h"
 #include "shard/shard_io.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The storage, per input state, that estimate_resources leaves at least for the output rows and the keys.
 inline constexpr std::uint64_t kOutputAndKeyBytesPerState = 32;
-
-struct VerifiedPiece {
-  PieceLocation location;
-  std::uint64_t digest = 0;  ///< digest_rows or digest_state_map of what the checks read.
-};
 
 /// One rank's pieces of a result.
 struct VerifiedPieces {
@@ -59,9 +54,9 @@ struct VerificationTask {
 };
 
 struct VerifiedResult {
-  std::uint64_t digest = 0;            ///< Of the output. Equal on all ranks.
-  std::uint64_t state_map_digest = 0;  ///< The sum over its pieces. Equal on all ranks.
-  StateId reachable_state_count = 0;   ///< Of the input. Equal on all ranks.
+  std::uint64_t digest = 0;               ///< Of the output. Equal on all ranks.
+  std::uint64_t state_map_digest = 0;     ///< The sum over its pieces. Equal on all ranks.
+  StateNumber reachable_state_count = 0;  ///< Of the input. Equal on all ranks.
   VerifiedPieces pieces;
 };
 
@@ -71,4 +66,4 @@ VerifiedResult verify_quotient(const Shard& shard, const VerificationTask& task)
 /// Returns the segments that `task.saved_progress` names, unless verify_quotient would ignore that progress.
 std::vector<SegmentRef> list_saved_segments(const VerificationTask& task);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

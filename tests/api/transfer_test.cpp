@@ -1,14 +1,14 @@
 #include <atomic>
 
 #include "api/protocol.h"
-#include "automaton/digest.h"
-#include "automaton/input_segment.h"
-#include "automaton/part_writer.h"
-#include "automaton/row_codec.h"
 #include "base/hash.h"
 #include "base/record_codec.h"
 #include "client/download.h"
 #include "client/upload.h"
+#include "rows/input_segments.h"
+#include "rows/part_writer.h"
+#include "rows/row_codec.h"
+#include "rows/row_digest.h"
 #include "tests/api/mock_cluster.h"
 #include "tests/support/temporary_directory.h"
 
@@ -37,22 +37,23 @@ ResultPiece attach_digest(const Piece& piece) {
   DenseRows rows;
   decode_rows(piece.encoded.bytes, kShape.symbol_count, packed);
   unpack_rows(packed, rows);
-  return {piece, digest_rows(piece.first_state, rows)};
+  return {piece, digest_rows(kShape, piece.first_state, rows)};
 }
 
 class TransferTest : public testing::Test {
  public:
   TransferTest() {
-    PartWriter writer(input_path, kShape, {0, kShape.state_count}, kThreadCount);
+    const std::unique_ptr<PartSink> writer =
+        create_part_writer(input_path, kShape, {0, kShape.state_count}, kThreadCount);
     constexpr StateId kBatchRowCount = 1000;
     for (StateId state = 0; state < kShape.state_count; state += kBatchRowCount) {
-      writer.add_rows(kBatchRowCount, [](StateId first_state, DenseRows& rows) {
+      writer->add_rows(kBatchRowCount, [](StateId first_state, DenseRows& rows) {
         std::ranges::fill(rows.labels, 0);
         std::uint64_t counter = std::uint64_t{first_state} * kShape.symbol_count;
         for (StateId& target : rows.targets) target = mix_bits(counter++) % kShape.state_count;
       });
     }
-    result.digest = writer.commit_file();
+    result.digest = writer->commit_file();
     parts = open_parts({&input_path, 1});
     read_input_segments(parts[0], {kThreadCount},
                         [&](InputSegment segment) { segments.push_back(std::move(segment)); });

@@ -5,12 +5,12 @@
 
 #include <random>
 
-#include "automaton/digest.h"
-#include "automaton/input_segment.h"
-#include "automaton/stored_automaton.h"
 #include "automaton/zstd_frame.h"
 #include "base/file.h"
 #include "base/memory_store.h"
+#include "rows/input_segments.h"
+#include "rows/row_digest.h"
+#include "rows/stored_automaton.h"
 #include "tests/support/temporary_directory.h"
 
 namespace dfamin {
@@ -39,23 +39,12 @@ using Words = std::vector<std::uint32_t>;
 using Edge = std::array<std::uint32_t, 3>;
 
 inline Words make_header_words(std::string_view magic, const Shape& shape, StateRange range) {
-  Words words = {0,
-                 0,
-                 1,
-                 shape.symbol_count,
-                 shape.state_count,
-                 0,
-                 shape.start_state,
-                 0,
-                 range.first_state,
-                 0,
-                 range.row_count,
-                 0,
-                 0,
-                 0,
-                 0,
-                 0};
+  Words words(kPartHeaderSize / sizeof(std::uint32_t));
   std::memcpy(words.data(), magic.data(), magic.size());
+  words[2] = 1;
+  words[3] = shape.symbol_count;
+  const std::array numbers{shape.state_count, shape.start_state, range.first_state, range.row_count};
+  std::memcpy(&words[4], numbers.data(), sizeof numbers);
   return words;
 }
 

@@ -47,7 +47,7 @@ Words resize_words(Words words, std::size_t size) {
 TEST_F(InvalidPartTest, RejectsHeaderFields) {
   expect_rejection(resize_words(table, 10), "header is truncated");
   expect_rejection(replace_word(table, 0, 0), "not a part file");
-  expect_rejection(replace_word(table, 2, 2), "version is 2");
+  expect_rejection(replace_word(table, 2, 3), "version is 3");
   expect_rejection(replace_word(table, 3, 0), "symbol_count is 0");
   expect_rejection(replace_word(table, 3, 4097), "symbol_count is 4097");
   expect_rejection(replace_word(table, 4, 0), "state_count is 0");

@@ -1,9 +1,10 @@
 #include <xxhash.h>
 #include <zstd.h>
 
-#include "automaton/edge_partition.h"
-#include "automaton/part_writer.h"
+#include "automaton/state_map_writer.h"
 #include "base/record_codec.h"
+#include "rows/edge_partition.h"
+#include "rows/part_writer.h"
 #include "tests/automaton/fixtures.h"
 
 namespace dfamin {
@@ -107,9 +108,9 @@ class PartWriterTest : public PartFileTest {
  public:
   std::uint64_t write_range(const std::string& name, StateRange range,
                             std::optional<std::uint64_t> digest = std::nullopt) {
-    PartWriter writer(get_path(name), automaton.shape, range, 3);
-    visit_pieces(store, stored.rows, [&](const Piece& piece) { writer.add_piece(piece); });
-    return writer.commit_file(digest);
+    const std::unique_ptr<PartSink> writer = create_part_writer(get_path(name), automaton.shape, range, 3);
+    visit_pieces(store, stored.rows, [&](const Piece& piece) { writer->add_piece(piece); });
+    return writer->commit_file(digest);
   }
 
   Bytes read_bytes(const std::string& name) const { return Bytes(view_as_bytes(read_file(get_path(name)))); }
@@ -137,7 +138,7 @@ TEST_F(PartWriterTest, CompressesAndReportsSpecifiedDigest) {
                                                 state};
     digest += XXH3_64bits(words.data(), sizeof words);
   }
-  EXPECT_EQ(digest_shape(automaton.shape) + digest_rows(0, automaton.rows), digest);
+  EXPECT_EQ(digest_shape(automaton.shape) + digest_rows(automaton.shape, 0, automaton.rows), digest);
   for (const char* name : {"a.dfa.zst", "a.edges.zst"}) {
     EXPECT_EQ(write_range(name, {0, 5000}), digest);
     EXPECT_TRUE(open_parts(std::vector{get_path(name)})[0].format.is_compressed);
@@ -147,7 +148,7 @@ TEST_F(PartWriterTest, CompressesAndReportsSpecifiedDigest) {
 
 TEST_F(PartWriterTest, WritesNothingForWrongDigestOrMissingRows) {
   EXPECT_THROW(write_range("a.dfa", {0, 5000}, 1), CorruptDataError);
-  EXPECT_THROW(PartWriter(get_path("a.dfa"), automaton.shape, {0, 5000}, 1).add_piece({64, 64}),
+  EXPECT_THROW(create_part_writer(get_path("a.dfa"), automaton.shape, {0, 5000}, 1)->add_piece({64, 64}),
                CorruptDataError);
   stored.rows.clear();
   EXPECT_THROW(write_range("a.edges.zst", {0, 5000}), CorruptDataError);
@@ -155,7 +156,7 @@ TEST_F(PartWriterTest, WritesNothingForWrongDigestOrMissingRows) {
 }
 
 TEST_F(PartWriterTest, WritesRangeOfStateMap) {
-  StateMapWriter writer(get_path("map"), {1, 3});
+  StateMapWriter writer(get_path("map"), 5, {1, 3});
   writer.add_piece({0, 3, share_bytes(encode_records(copy_as_bytes({0, kNoState, 1}), 1))});
   const std::uint64_t first_digest = digest_state_map(0, std::array{0U, kNoState, 1U});
   EXPECT_THROW(writer.validate_entries(first_digest), CorruptDataError);

@@ -1,4 +1,4 @@
-#include "automaton/row_codec.h"
+#include "rows/row_codec.h"
 
 #include <hwy/targets.h>
 
@@ -17,7 +17,8 @@ void expect_round_trip(const DenseRows& expected) {
   PackedRows packed = make_packed_rows(expected);
   Buffer<std::uint32_t> table;
   unpack_table(packed, table);
-  EXPECT_EQ(digest_table(7, expected.symbol_count, table), digest_rows(7, expected));
+  const Shape shape{1'000'000, expected.symbol_count};
+  EXPECT_EQ(digest_table(shape, 7, table), digest_rows(shape, 7, expected));
   for (const bool compress : {false, true}) {
     DenseRows rows;
     PackedRows decoded;

@@ -1,10 +1,10 @@
-#include "automaton/row_hash.h"
-
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
 #include <numeric>
 #include <set>
+
+#include "rows/row_hasher.h"
 
 namespace dfamin {
 namespace {

@@ -1,5 +1,5 @@
-#include "automaton/row_codec.h"
 #include "base/record_codec.h"
+#include "rows/row_codec.h"
 #include "tests/automaton/fixtures.h"
 
 namespace dfamin {

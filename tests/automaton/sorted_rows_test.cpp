@@ -1,5 +1,5 @@
-#include "automaton/output_window.h"
-#include "automaton/row_order.h"
+#include "rows/row_order.h"
+#include "rows/window_assembler.h"
 #include "tests/automaton/fixtures.h"
 
 namespace dfamin {
@@ -7,7 +7,7 @@ namespace {
 
 RowSet make_row_set(const Automaton& automaton) {
   RowSet set(automaton.shape.symbol_count);
-  set.append_rows(list_numbers(0, automaton.rows.get_row_count()), automaton.rows);
+  set.append_rows(list_indexes(automaton.rows.get_row_count()), automaton.rows);
   return set;
 }
 
@@ -15,7 +15,7 @@ TEST(RowOrderTest, SortsAndSplitsLikeAComparisonSort) {
   for (const std::uint32_t symbol_count : {1, 5, 64, 130}) {
     const RowSet set = make_row_set(make_automaton(3000, symbol_count));
     for (const RowOrder& order : {RowOrder::fit_sample(set.rows), RowOrder()}) {
-      RowIndexes expected = list_numbers(0, set.get_row_count());
+      RowIndexes expected = list_indexes(set.get_row_count());
       std::ranges::stable_sort(expected, {}, [&](std::uint32_t row) {
         Words key;
         for (const std::uint32_t symbol : order.get_symbols()) key.push_back(set.rows.get_row(row)[symbol]);
@@ -61,7 +61,7 @@ TEST(PermutedPieceTest, CompressesRepeatedAndNearbyTargets) {
   // Each target is in one of 500 ranges of `range_size` states. A hit takes its offset and two bytes at most.
   for (const auto& [range_size, max_bits_per_target] : {std::pair{1U, 17U}, {64, 24}, {1U << 23, 33}}) {
     RowSet set(shape.symbol_count);
-    set.states = list_numbers(0, kRowCount);
+    set.states = list_indexes(kRowCount);
     set.rows.labels.assign(kRowCount, 0);
     for (std::uint32_t index = 0; index < kRowCount * shape.symbol_count; ++index)
       set.rows.targets.push_back(mix_bits(mix_bits(index) % 500) % (kMaxStateCount - range_size) +
@@ -84,16 +84,16 @@ TEST(WindowAssemblerTest, RestoresAnyRangeAndDigestsTheOtherRows) {
     WindowAssembler assembler(automaton.shape, range, 3, [&](StateId row_count, const auto& produce) {
       const StateId first_state = range.first_state + actual.get_row_count();
       // Each call becomes a zstd frame, so its size must not depend on the windows.
-      EXPECT_EQ(row_count,
-                std::min(1U << get_chunk_bits(automaton.shape), range.get_end_state() - first_state));
+      EXPECT_EQ(row_count, std::min(StateNumber{1} << get_chunk_bits(automaton.shape),
+                                    range.get_end_state() - first_state));
       DenseRows rows;
       rows.resize_rows(row_count, 7);
       produce(first_state, rows);
-      actual.append_rows(list_numbers(first_state, row_count), rows);
+      actual.append_rows(list_states(first_state, row_count), rows);
     });
     const StateRange positions = windows.extend_range(range);
     for (StateId position = positions.first_state; position < positions.get_end_state();) {
-      RowIndexes rows = list_numbers(position, windows.extend_range({position, 1}).row_count);
+      RowIndexes rows = list_states(position, windows.extend_range({position, 1}).row_count);
       std::ranges::shuffle(rows, std::mt19937(position));
       for (const std::span<const std::uint32_t> piece : codec.split_into_pieces(rows)) {
         assembler.add_piece(
@@ -102,8 +102,8 @@ TEST(WindowAssemblerTest, RestoresAnyRangeAndDigestsTheOtherRows) {
       }
     }
     EXPECT_TRUE(actual.rows == automaton.rows.copy_rows(range.first_state, range.row_count));
-    EXPECT_EQ(digest_rows(range.first_state, actual.rows) + assembler.get_skipped_digest(),
-              digest_rows(positions.first_state,
+    EXPECT_EQ(digest_rows(automaton.shape, range.first_state, actual.rows) + assembler.get_skipped_digest(),
+              digest_rows(automaton.shape, positions.first_state,
                           automaton.rows.copy_rows(positions.first_state, positions.row_count)));
   }
   WindowAssembler assembler(automaton.shape, {0, 5000}, 1, nullptr);
@@ -161,7 +161,7 @@ class PieceSorterTest : public PartFileTest {
       digest += valid.digest;
       permuted_piece_count += summary.permuted_piece_count;
     }
-    EXPECT_EQ(digest, digest_rows(kRange.first_state,
+    EXPECT_EQ(digest, digest_rows(automaton.shape, kRange.first_state,
                                   automaton.rows.copy_rows(kRange.first_state, kRange.row_count)));
     return permuted_piece_count;
   }

@@ -12,7 +12,7 @@ class ResultWriterTest : public PartFileTest, public testing::WithParamInterface
   std::uint64_t start_attempt(const Automaton& automaton) {
     writer->reserve_states(automaton.shape.state_count, automaton.shape.symbol_count);
     writer->start_writing({.quotient = {.output = store_automaton(store, automaton)}});
-    return digest_shape(automaton.shape) + digest_rows(0, automaton.rows);
+    return digest_shape(automaton.shape) + digest_rows(automaton.shape, 0, automaton.rows);
   }
 
   MemoryStore store;

@@ -2,15 +2,15 @@
 
 #include <gtest/gtest.h>
 
-#include "automaton/stored_automaton.h"
 #include "base/memory_store.h"
+#include "base/sort.h"
 #include "collective/in_process.h"
 #include "engine/resources.h"
 #include "engine/run_count.h"
 #include "generate/generator.h"
 #include "refine/bitmap.h"
 #include "refine/hashing/digit_exchange.h"
-#include "refine/sort.h"
+#include "rows/stored_automaton.h"
 #include "tests/engine/faulty_communicator.h"
 #include "tests/support/temporary_directory.h"
 

@@ -29,7 +29,9 @@ TEST(InputHashTest, DependsOnTheAutomatonAlone) {
   std::set<Sha256> hashes;
   for (const Rank rank_count : {1, 2, 7}) hashes.insert(hash_automaton(input, rank_count, random));
   EXPECT_EQ(hashes.size(), 1);
-  for (StateId* value : {&input.shape.start_state, &input.rows.labels[500], &input.rows.targets.back()}) {
+  input.shape.start_state = (input.shape.start_state + 1) % input.shape.state_count;
+  EXPECT_TRUE(hashes.insert(hash_automaton(input, 3, random)).second);
+  for (StateId* value : {&input.rows.labels[500], &input.rows.targets.back()}) {
     *value = (*value + 1) % input.shape.state_count;
     EXPECT_TRUE(hashes.insert(hash_automaton(input, 3, random)).second);
   }

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "automaton/digest.h"
-#include "automaton/stored_automaton.h"
 #include "base/memory_store.h"
+#include "rows/row_digest.h"
+#include "rows/stored_automaton.h"
 #include "tests/engine/test_automata.h"
 #include "tests/support/moore.h"
 

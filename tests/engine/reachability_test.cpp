@@ -5,11 +5,11 @@
 
 #include <numeric>
 
-#include "automaton/stored_automaton.h"
 #include "base/memory_store.h"
 #include "collective/in_process.h"
 #include "generate/generator.h"
 #include "refine/jumps/exact_depths.h"
+#include "rows/stored_automaton.h"
 #include "tests/engine/faulty_communicator.h"
 #include "tests/engine/simulated_job.h"
 #include "tests/support/moore.h"
@@ -163,7 +163,7 @@ TEST(ReachabilityTest, TakesFewOperationsOnDeepAutomata) {
   }
   for (const auto& [name, input] : inputs) {
     // No single rank may hold the whole automaton.
-    const RefineOptions options{.batch_record_count = input.shape.state_count / 2};
+    const RefineOptions options{.batch_record_count = to_id(input.shape.state_count / 2)};
     for (const bool shares_memory : {false, true}) {
       EXPECT_LT(check_search(input, kRankCount, shares_memory, options).get_maximum(), kMaxOperationCount)
           << name << ", shares_memory " << shares_memory;
@@ -177,7 +177,7 @@ TEST(ReachabilityTest, PassesAChainThatTheFirstTreeEntersThroughItsEnd) {
     RandomEngine random(seed);
     const Automaton input = make_chains_with_back_edges(random, 12, kDepth);
     EXPECT_LT(check_search(input, kRankCount, /*shares_memory=*/false,
-                           {.batch_record_count = input.shape.state_count / 2})
+                           {.batch_record_count = to_id(input.shape.state_count / 2)})
                   .get_maximum(),
               kMaxOperationCount)
         << "seed " << seed;
@@ -322,7 +322,7 @@ TEST(ReachabilityTest, LoadsClustersInTurnIfTheyDoNotFitAtOnce) {
   RandomEngine random(1);
   const Automaton input = make_two_way_counter(random, 6, 10 * kDepth);
   EXPECT_LT(check_search(input, 4, /*shares_memory=*/false,
-                         {.batch_record_count = input.shape.state_count / 2}, /*bytes_per_state=*/1)
+                         {.batch_record_count = to_id(input.shape.state_count / 2)}, /*bytes_per_state=*/1)
                 .get_maximum(),
             kDepth / 2);
 }

@@ -3,12 +3,12 @@
 
 #include <map>
 
-#include "automaton/digest.h"
-#include "automaton/stored_automaton.h"
 #include "base/memory_store.h"
 #include "collective/in_process.h"
 #include "engine/engine.h"
 #include "generate/generator.h"
+#include "rows/row_digest.h"
+#include "rows/stored_automaton.h"
 
 namespace dfamin {
 namespace {
@@ -47,10 +47,13 @@ TEST(RenumberingTest, CommitsWithinEachLongStep) {
   const Placement placement(input.shape, kRankCount);
   BatchCountSink sink;
   run_in_process(kRankCount, [&](Communicator& communicator) {
-    Shard shard(communicator, store, placement, {.is_resumable = true});
-    if (shard.rank == 0) shard.report_step = std::bind_front(&BatchCountSink::count_batch, &sink);
-    run_engine(shard, checkpoint, {.renumbering_mode = RenumberingMode::kAlways, .batch_record_count = 1000},
-               sink, *create_shard_cache());
+    RankEnvironment environment{communicator, store, placement, {.is_resumable = true}};
+    if (communicator.get_rank() == 0)
+      environment.report_step = std::bind_front(&BatchCountSink::count_batch, &sink);
+    get_engine_operations(placement.get_shape())
+        .create_engine()
+        ->run_epoch(environment, checkpoint,
+                    {.renumbering_mode = RenumberingMode::kAlways, .batch_record_count = 1000}, sink);
   });
   for (const char* step :
        {"shuffling rows", "sorting rows", "renumbering rows", "restoring rows", "checking rows"}) {

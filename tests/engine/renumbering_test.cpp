@@ -2,13 +2,13 @@
 
 #include <gmock/gmock.h>
 
-#include "automaton/digest.h"
-#include "automaton/stored_automaton.h"
 #include "base/record_codec.h"
 #include "collective/in_process.h"
 #include "engine/local_engine.h"
 #include "generate/generator.h"
 #include "renumber/order_choice.h"
+#include "rows/row_digest.h"
+#include "rows/stored_automaton.h"
 #include "tests/engine/simulated_job.h"
 #include "tests/support/moore.h"
 
@@ -61,7 +61,8 @@ TEST(RenumberingTest, ResultAndBlockNumbersDependOnNeitherRanksNorStorageNorCras
     EXPECT_EQ(result.renumbering.stage, is_sorted ? RenumberingStage::kRestored : RenumberingStage::kCopied);
     EXPECT_TRUE(job.load_output() == expected.output);
     EXPECT_EQ(job.load_state_map(), expected.state_map);
-    EXPECT_EQ(result.digest, digest_shape(expected.output.shape) + digest_rows(0, expected.output.rows));
+    EXPECT_EQ(result.digest, digest_shape(expected.output.shape) +
+                                 digest_rows(expected.output.shape, 0, expected.output.rows));
     EXPECT_EQ(result.reachable_state_count,
               input.shape.state_count - std::ranges::count(expected.state_map, kNoState));
     EXPECT_EQ(result.progress.numbering_digest, single.get_checkpoint().progress.numbering_digest);
@@ -163,7 +164,7 @@ class RenumberingCheckTest : public testing::Test {
   void store_output_in_windows(Checkpoint& checkpoint, std::array<std::uint32_t, 2> window_counts) {
     const Automaton output = load_automaton(store, correct.quotient.output);
     RowSet set(output.shape.symbol_count);
-    set.append_rows(list_numbers(0, output.shape.state_count), output.rows);
+    set.append_rows(list_indexes(output.shape.state_count), output.rows);
     DatasetWriter writer(store, Retention::kResult);
     for (const std::span<const StateId> states : RowSetCodec(output.shape).split_into_pieces(set.states)) {
       RowSetCodec codec(output.shape, /*compress=*/true, window_counts[states[0] == 0 ? 0 : 1]);

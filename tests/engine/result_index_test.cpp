@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/memory_store.h"
 #include "collective/in_process.h"
+#include "engine/result_index_writer.h"
 
 namespace dfamin {
 namespace {

@@ -15,7 +15,7 @@ constexpr Rank kRankCount = 3;
 
 class RowSortTest : public testing::TestWithParam<std::tuple<std::size_t, std::uint64_t>> {
  public:
-  RowSortTest() { rows.append_rows(list_numbers(0, input.shape.state_count), input.rows); }
+  RowSortTest() { rows.append_rows(list_indexes(input.shape.state_count), input.rows); }
 
   /// Calls `check(context, sample, space)` on each rank, with a result of gather_sample that has all `rows`.
   void run_on_ranks(auto check) {

@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <thread>
 
-#include "automaton/digest.h"
-#include "automaton/row_codec.h"
-#include "automaton/row_set.h"
-#include "automaton/stored_automaton.h"
+#include "automaton/state_column.h"
 #include "base/hash.h"
 #include "collective/in_process.h"
+#include "rows/row_codec.h"
+#include "rows/row_digest.h"
+#include "rows/row_set.h"
+#include "rows/stored_automaton.h"
+#include "shard/shard.h"
 #include "tests/engine/faulty_communicator.h"
 
 namespace dfamin {
@@ -21,7 +23,7 @@ Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, Rand
   DatasetWriter writer(store, Retention::kInput);
   PackedRows packed;
   for (StateId first = 0; first < input.shape.state_count;) {
-    StateId count = std::min(chunk_size - first % chunk_size, input.shape.state_count - first);
+    StateId count = std::min<StateId>(chunk_size - first % chunk_size, input.shape.state_count - first);
     if (random() % 4 == 0) count = 1 + random() % count;
     pack_rows(
         {input.shape.symbol_count, Buffer<Label>(std::span(input.rows.labels).subspan(first, count)),
@@ -35,7 +37,7 @@ Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, Rand
 }
 
 Dataset store_in_permuted_pieces(SegmentStore& store, const Automaton& input, RandomEngine& random) {
-  RowIndexes rows = list_numbers(0, input.shape.state_count);
+  RowIndexes rows = list_indexes(input.shape.state_count);
   RowSet set(input.shape.symbol_count);
   set.append_rows(rows, input.rows);
   std::ranges::shuffle(rows, random);
@@ -48,11 +50,15 @@ Dataset store_in_permuted_pieces(SegmentStore& store, const Automaton& input, Ra
   return dataset;
 }
 
-SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed)
-    : shape_(input.shape), random_(seed), store_(/*is_remote=*/random_() % 4 == 0), caches_(rank_count) {
+SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed, IdWidth id_width)
+    : shape_(input.shape),
+      random_(seed),
+      store_(/*is_remote=*/random_() % 4 == 0),
+      operations_(get_engine_operations(shape_, id_width)),
+      engines_(rank_count) {
   checkpoint_.input = {input.shape, store_in_random_pieces(store_, input, random_)};
   checkpoint_.input_checksum = checksum_rows(0, input.rows);
-  std::ranges::generate(caches_, create_shard_cache);
+  std::ranges::generate(engines_, operations_.create_engine);
   for (Rank shard = 0; seed % 2 == 1 && shard < rank_count; ++shard)
     shard_shares_.push_back(1 + mix_bits(seed + shard) % kFullShare);
 }
@@ -60,12 +66,12 @@ SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_
 bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operation_limit) {
   store_.begin_epoch(checkpoint_);
   std::vector<std::size_t> rank_shards;
-  for (std::size_t shard = 0; shard < caches_.size(); ++shard) {
-    if (caches_[shard]) rank_shards.push_back(shard);
+  for (std::size_t shard = 0; shard < engines_.size(); ++shard) {
+    if (engines_[shard]) rank_shards.push_back(shard);
   }
   // The rank order is the order in which a receiver processes messages.
   std::shuffle(rank_shards.begin(), rank_shards.end(), random_);
-  std::vector<Rank> shard_ranks(caches_.size(), kNoRank);
+  std::vector<Rank> shard_ranks(engines_.size(), kNoRank);
   for (Rank rank = 0; rank < rank_shards.size(); ++rank) shard_ranks[rank_shards[rank]] = rank;
 
   const Placement placement(shape_, shard_ranks, shard_shares_);
@@ -88,8 +94,8 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
       // One rank in four has so little memory that some or all of its data is in scratch files.
       if (const std::uint64_t hash = mix_bits(seed + rank); hash % 4 == 0)
         shard.memory = {(hash >> 56) * shard.local_state_count, &scratch_space_};
-      Checkpoint result = run_engine(shard, rank == 0 ? checkpoint_ : Checkpoint{}, options, *this,
-                                     *caches_[rank_shards[rank]]);
+      Checkpoint result = engines_[rank_shards[rank]]->run_epoch(
+          shard, rank == 0 ? checkpoint_ : Checkpoint{}, options, *this);
       if (rank != 0) return;
       checkpoint_ = std::move(result);
       operation_count_ = communicator.get_operation_count();
@@ -98,7 +104,7 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
     return checkpoint_.progress.phase == Phase::kDone;
   } catch (const ScratchError&) {
     ++scratch_error_count_;
-    for (const std::size_t shard : rank_shards) caches_[shard] = create_shard_cache();
+    for (const std::size_t shard : rank_shards) engines_[shard] = operations_.create_engine();
     return false;
   }
   return true;
@@ -115,8 +121,8 @@ void SimulatedJob::report_progress(const Progress& /*progress*/) {
 }
 
 void SimulatedJob::change_membership() {
-  caches_[random_() % caches_.size()] = random_() % 2 == 0 ? create_shard_cache() : nullptr;
-  if (std::ranges::count(caches_, nullptr) == std::ssize(caches_)) caches_[0] = create_shard_cache();
+  engines_[random_() % engines_.size()] = random_() % 2 == 0 ? operations_.create_engine() : nullptr;
+  if (std::ranges::all_of(engines_, std::logical_not())) engines_[0] = operations_.create_engine();
 }
 
 void SimulatedJob::commit_checkpoint(const Checkpoint& checkpoint) {
@@ -131,7 +137,9 @@ void SimulatedJob::commit_checkpoint(const Checkpoint& checkpoint) {
 Automaton SimulatedJob::load_output() { return load_automaton(store_, checkpoint_.quotient.output); }
 
 std::vector<StateId> SimulatedJob::load_state_map() {
-  const Buffer<StateId> state_map = load_column<StateId>(store_, checkpoint_.quotient.state_map);
+  const Buffer<StateId> state_map = convert_state_column<StateId>(
+      load_column_bytes(store_, checkpoint_.quotient.state_map, get_id_bytes(checkpoint_.id_width)),
+      shape_.state_count);
   return {state_map.begin(), state_map.end()};
 }
 

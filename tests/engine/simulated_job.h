@@ -17,7 +17,7 @@ Dataset store_in_permuted_pieces(SegmentStore& store, const Automaton& input, Ra
 
 class SimulatedJob final : private ProgressSink {
  public:
-  SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed);
+  SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed, IdWidth id_width = IdWidth::k32);
 
   /// Replaces the stored input, before the first epoch.
   void store_permuted_input(const Automaton& input) {
@@ -60,7 +60,8 @@ class SimulatedJob final : private ProgressSink {
   Checkpoint checkpoint_;
   TemporaryDirectory directory_;
   ScratchSpace scratch_space_{directory_.get_path() / "scratch"};
-  std::vector<std::shared_ptr<ShardCache>> caches_;  ///< By shard. Null for a vacant one.
+  const EngineOperations& operations_;
+  std::vector<std::unique_ptr<RankEngine>> engines_;  ///< By shard. Null for a vacant one.
   std::atomic<std::int64_t> reports_until_damage_ = -1;
   std::uint32_t scratch_error_count_ = 0;
   std::vector<MemoryShare> shard_shares_;

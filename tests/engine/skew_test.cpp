@@ -108,12 +108,12 @@ TEST(Skew, ReplaysALargeLogSegmentInBatches) {
     log.finish_rounds(std::uint64_t{kRoundCount} * kStateCount);
     log.flush_rounds();
 
-    Partition partition(shard.local_state_count, Member{.block = kRootBlock});
+    Partition partition(shard.local_state_count, StateBlock{.block = kRootBlock});
     const std::uint64_t old_count = communicator.get_operation_count();
     replay_log(context, partition);
     EXPECT_GE(communicator.get_operation_count() - old_count,
               kRoundCount * kStateCount / options.batch_record_count);
-    EXPECT_EQ(std::ranges::count(partition, BlockId(kRoundCount), &Member::block), partition.size());
+    EXPECT_EQ(std::ranges::count(partition, BlockId(kRoundCount), &StateBlock::block), partition.size());
   });
 }
 

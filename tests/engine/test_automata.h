@@ -4,7 +4,7 @@
 #include <random>
 #include <string_view>
 
-#include "automaton/types.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 

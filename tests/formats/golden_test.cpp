@@ -3,8 +3,7 @@
 // file.
 #include <gmock/gmock.h>
 
-#include "automaton/row_set.h"
-#include "automaton/stored_automaton.h"
+#include "automaton/stored_numbers.h"
 #include "base/file.h"
 #include "base/format_version.h"
 #include "base/memory_store.h"
@@ -14,6 +13,8 @@
 #include "job/records/manifests.h"
 #include "job/records/part_table.h"
 #include "records/record_file.h"
+#include "rows/row_set.h"
+#include "rows/stored_automaton.h"
 #include "storage/fragment_record.h"
 #include "tests/records/sample_records.h"
 #include "tests/support/temporary_directory.h"
@@ -57,8 +58,9 @@ std::vector<Bytes> read_all_versions(const std::string& name) {
 
 std::uint32_t read_version(ByteSpan encoded) { return ByteReader(encoded).read_value<std::uint32_t>(); }
 
+/// Skips the version after that of a 32-bit sample, which has 64-bit state numbers.
 Bytes raise_version(Bytes encoded) {
-  encoded[0] = static_cast<std::byte>(read_version(encoded) + 1);
+  encoded[0] = static_cast<std::byte>(read_version(encoded) + 2);
   return encoded;
 }
 
@@ -142,7 +144,7 @@ TEST_F(GoldenTest, SegmentOfPermutedRows) {
   expected.append_rows(std::array<StateId, 3>{9, 2, 5}, {3, {0, 7, 0}, {1, 8, 1, 1, 8, 4, 6, 6, 6}});
   RowSetCodec codec({.state_count = 10, .symbol_count = 3});
   SegmentBuilder builder;
-  builder.add_piece(0, 3, codec.encode_piece(expected, list_numbers(0, 3)));
+  builder.add_piece(0, 3, codec.encode_piece(expected, list_indexes(3)));
   const Bytes encoded = builder.take_segment();
   read_current_file("permuted-row-segment", read_version(encoded), encoded);
   for (const Bytes& golden : read_all_versions("permuted-row-segment")) {
@@ -167,7 +169,9 @@ TEST_F(GoldenTest, SegmentOfAColumn) {
 
 // Covers the locator, the checksums and the erasure code.
 TEST_F(GoldenTest, Fragments) {
-  const Bytes content = copy_bytes(kDataset);
+  ByteWriter writer;
+  write_segments(writer, kDataset, IdWidth::k32);
+  const Bytes content = writer.take_bytes();
   const storage::Locator locator{1, 2, 3, 0, 0b11111, 4, 3, 5, Retention::kResult};
   const SegmentRef segment{std::bit_cast<decltype(SegmentRef::locator)>(locator), content.size()};
   Bytes pack;

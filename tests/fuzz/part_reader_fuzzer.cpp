@@ -1,8 +1,8 @@
 #include <vector>
 
-#include "automaton/digest.h"
-#include "automaton/part_reader.h"
 #include "automaton/zstd_frame.h"
+#include "rows/part_reader.h"
+#include "rows/row_digest.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/temporary_directory.h"
 

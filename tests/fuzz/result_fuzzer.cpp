@@ -5,6 +5,7 @@
 #include "base/memory_store.h"
 #include "collective/in_process.h"
 #include "engine/result_index.h"
+#include "engine/result_index_writer.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {

@@ -1,5 +1,5 @@
-#include "automaton/row_codec.h"
-#include "automaton/row_set.h"
+#include "rows/row_codec.h"
+#include "rows/row_set.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {
@@ -36,7 +36,7 @@ void check_permuted_piece(const PackedRows& packed, const DenseRows& rows, bool 
                           ByteReader mutations) {
   const auto row_count = static_cast<StateId>(rows.get_row_count());
   RowSetCodec codec({kMaxStateCount, rows.symbol_count});
-  Bytes encoded = encode_permuted_piece({list_numbers(7, row_count), packed}, compress);
+  Bytes encoded = encode_permuted_piece({list_states(7, row_count), packed}, compress);
   require_property(codec.unpack_piece({0, row_count, {.bytes = encoded}}).rows == rows);
   mutate_bytes(mutations, encoded);
   codec.unpack_piece({0, row_count, {.bytes = encoded}});

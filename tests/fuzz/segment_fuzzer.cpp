@@ -1,5 +1,5 @@
-#include "automaton/input_segment.h"
-#include "automaton/row_codec.h"
+#include "rows/input_segments.h"
+#include "rows/row_codec.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {

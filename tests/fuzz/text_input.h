@@ -24,7 +24,7 @@ inline std::string write_fuzzed_text(const char* name, ByteSpan bytes,
   return path;
 }
 
-inline void require_valid_automaton(const Automaton& automaton) {
+inline void require_valid_automaton(const Automaton32& automaton) {
   const Shape& shape = automaton.shape;
   require_property(shape.start_state < shape.state_count);
   require_property(shape.symbol_count >= 1 && shape.symbol_count <= kMaxSymbolCount);

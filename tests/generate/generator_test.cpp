@@ -23,7 +23,7 @@ StateId count_reachable_states(const Automaton& automaton) {
 /// Returns the labels and targets of the reachable states, renumbered breadth-first. The results are equal
 /// for isomorphic automata.
 std::vector<StateId> list_rows_breadth_first(const Automaton& automaton) {
-  std::vector<StateId> queue{automaton.shape.start_state};
+  std::vector<StateId> queue{to_id(automaton.shape.start_state)};
   std::map<StateId, StateId> indexes{{queue[0], 0}};
   std::vector<StateId> table;
   for (std::size_t head = 0; head < queue.size(); ++head) {

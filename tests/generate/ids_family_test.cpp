@@ -6,6 +6,7 @@
 
 #include "bench/input_statistics/statistics.h"
 #include "generate/generator.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 namespace {

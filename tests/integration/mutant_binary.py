@@ -50,7 +50,9 @@ def compile_source(path, mutants, directory):
     source.parent.mkdir(parents=True, exist_ok=True)
     source.write_text(PREAMBLE + text)
     module, name = path.split("/", 1)
-    arguments = get_build_command(f"src/{module}/CMakeFiles/dfamin_{module}.dir/{name}.o")
+    is_compiled_twice = "DFAMIN_ID_NAMESPACE" in text
+    library = f"dfamin_{module}_id32" if is_compiled_twice else f"dfamin_{module}"
+    arguments = get_build_command(f"src/{module}/CMakeFiles/{library}.dir/{name}.o")
     for option, suffix in {"-c": ".cpp", "-o": ".o", "-MF": ".d"}.items():
         replace_option(arguments, option, source.with_suffix(suffix))
     # A source with vector code includes itself, and must find its mutated copy.

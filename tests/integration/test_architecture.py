@@ -1,5 +1,6 @@
 """Checks the includes of src/ against the module table of docs/architecture.md."""
 
+import functools
 import re
 
 from local_cluster import PROJECT_DIRECTORY
@@ -11,7 +12,7 @@ def read_allowed_dependencies():
     """Returns the transitive closure of the table, whose rows name only earlier modules."""
     page = (PROJECT_DIRECTORY / "docs/architecture.md").read_text()
     allowed = {}
-    for module, dependencies in re.findall(r"^\| `(\w+)` \|.*\|(.*)\|$", page, re.MULTILINE):
+    for module, dependencies in re.findall(r"^\| `([a-z]+)` \|.*\|(.*)\|$", page, re.MULTILINE):
         allowed[module] = {module}.union(*(allowed[name] for name in re.findall(r"\w+", dependencies)))
     return allowed
 
@@ -36,3 +37,42 @@ def test_public_headers_include_only_each_other_and_the_standard_library():
     includes = [name for path in PROJECT_DIRECTORY.glob("include/dfamin/*")
                 for name in re.findall(r"#include (.*)", path.read_text())]
     assert includes and all(re.fullmatch(r'<\w+>|"dfamin/\w+\.h"', name) for name in includes)
+
+
+ID_HEADER = SOURCE_DIRECTORY / "rows/ids.h"
+ID_NAMESPACE = "namespace dfamin::inline DFAMIN_ID_NAMESPACE"
+
+
+@functools.cache
+def depends_on_id_width(path):
+    includes = [SOURCE_DIRECTORY / name for name in re.findall(r'#include "(.*)"', path.read_text())]
+    return path == ID_HEADER or any(depends_on_id_width(include) for include in includes if include.exists())
+
+
+def list_id_module_files():
+    """Yields the sources and headers of the modules that are compiled for both ID widths, but not COMPILED_ONCE."""
+    for list_path in SOURCE_DIRECTORY.glob("*/CMakeLists.txt"):
+        if "dfamin_add_id_module" in (text := list_path.read_text()):
+            compiled_once = {list_path.parent / name for name in re.findall(r"[\w/]+\.cpp", text)}
+            yield from {*list_path.parent.rglob("*.h"), *list_path.parent.rglob("*.cpp")} - compiled_once
+
+
+def test_code_that_depends_on_the_id_width_has_its_namespace():
+    """Otherwise the linker would silently take one width's definition for both."""
+    paths = set(list_id_module_files())
+    assert ID_HEADER in paths
+    for path in paths - {ID_HEADER}:
+        namespaces = re.findall(r"^namespace dfamin\b.*(?= \{)", path.read_text(), re.MULTILINE)
+        is_compiled_twice = path.suffix == ".cpp" or depends_on_id_width(path)
+        assert namespaces and all(name.startswith(ID_NAMESPACE) == is_compiled_twice for name in namespaces), path
+
+
+def test_only_one_header_tests_the_id_width():
+    assert [path for path in SOURCE_DIRECTORY.rglob("*.*") if "DFAMIN_ID_BITS" in path.read_text()] == [ID_HEADER]
+
+
+def test_jobs_reach_the_id_widths_only_by_dispatch():
+    for module in ["automaton", "api", "checkpoint", "job", "server", "client", "node"]:
+        for path in (SOURCE_DIRECTORY / module).rglob("*.*"):
+            for name in re.findall(r'#include "((?:rows|shard|refine|renumber|verify|engine)/.*)"', path.read_text()):
+                assert not depends_on_id_width(SOURCE_DIRECTORY / name), (path, name)

@@ -9,16 +9,16 @@ from local_cluster import PROJECT_DIRECTORY, CommandRunner
 from mutant_binary import MUTANT_VARIABLE, Mutant, build_mutant_binary
 
 LOCAL_MUTANTS = [
-    Mutant("unpacked_target", "automaton/unpack_rows.cpp", "if (has_labels) table[",
+    Mutant("unpacked_target", "rows/unpack_rows.cpp", "if (has_labels) table[",
            "if (has_labels && row == 7) targets[row * stride + 5] ^= 1;", r"out\.dfa: digest is"),
-    Mutant("decoded_target", "automaton/row_codec.cpp", "require(packed.patch_targets.size() ==",
+    Mutant("decoded_target", "rows/row_codec.cpp", "require(packed.patch_targets.size() ==",
            "packed.patch_targets.back() /= 2;", "the stored input has checksum|and its members"),
-    Mutant("packed_label", "automaton/packed_rows.cpp", "packed.references.resize(rows.get_row_count());",
+    Mutant("packed_label", "rows/packed_rows.cpp", "packed.references.resize(rows.get_row_count());",
            "packed.labels[0] ^= 1;", "the stored input has checksum"),
     Mutant("decoded_record", "base/record_codec.cpp", "return std::move(words)",
            "if (word_count == 1) std::ranges::replace(words, 5000U, 4999U);", "wrong numbering"),
-    Mutant("written_state_map", "automaton/part_writer.cpp", "digest_ += digest_state_map(",
-           "const_cast<StateId&>(entries[0]) ^= 1;", r"out\.map: digest is"),
+    Mutant("written_state_map", "automaton/state_map_writer.cpp", "digest_ += digest_state_map(",
+           "records[0] ^= std::byte{1};", r"out\.map: digest is"),
     Mutant("block_count", "refine/rounds/rounds.cpp", "last_round_ = std::move(rounds.last_round);",
            "std::ranges::replace(rounds.new_block_counts, 0U, 4096U);", r"round \d+ adds 4096 blocks"),
 ]

@@ -87,7 +87,7 @@ TEST(AdmissionTest, RepairLeavesFreeTheScratchFilesOfAnAcceptedJob) {
 }
 
 TEST(AdmissionTest, JobWithTheEstimateOfAReleaseWithoutScratchFilesHasAPlan) {
-  constexpr StateId kStateCount = 50'000'000;
+  constexpr StateNumber kStateCount = 50'000'000;
   const JobRecord stored{.specification = {.shape = {kStateCount, 64}, .memory_bytes = 400ULL * kStateCount}};
   const Job job = decode_job({.key = JobKeys("old").record, .value = encode_record(stored)});
   EXPECT_EQ(plan_on_healthy_nodes(job.record.specification, make_view(2)).participants.size(), 2);
@@ -111,15 +111,15 @@ TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
   for (const NodeId node_count : {16, 400}) {
     const Shape shape{5'000'000 * node_count, 64};
     const std::uint64_t transition_count = std::uint64_t{shape.state_count} * shape.symbol_count;
-    const ResourceEstimate estimate =
-        estimate_resources({shape, /*patch_count=*/transition_count, transition_count * sizeof(StateId)});
+    const ResourceEstimate estimate = estimate_resources(
+        {shape, /*patch_count=*/transition_count, transition_count * sizeof(std::uint32_t)});
     EXPECT_NO_THROW(admit_job(estimate, make_view(node_count), node_count * 25 * kGibibyte));
   }
 }
 
 // Each of three nodes stores a whole copy of every segment.
 TEST(AdmissionTest, RequiresDiskForTheInternalInputAndOutputOfAnyLargeInput) {
-  constexpr StateId kStateCount = 1 << 22;
+  constexpr StateNumber kStateCount = 1 << 22;
   constexpr std::uint64_t kInputBytes = std::uint64_t{200} * kStateCount;
   for (const bool is_permuted : {false, true}) {
     const ResourceEstimate estimate =

@@ -18,7 +18,7 @@ std::uint32_t count_steps(StateId state_count, std::uint64_t cost, double growth
   for (; step_count < kMaxBatchRoundCount; ++step_count) {
     budget.add_changes(counts.propagation_cost);
     counts.propagation_cost *= growth_factor;
-    if (budget.judge_step(counts) != StepVerdict::kContinue) break;
+    if (budget.evaluate_step(counts) != StepVerdict::kContinue) break;
     budget.add_step(counts);
   }
   return step_count;
@@ -35,8 +35,8 @@ TEST(BatchBudget, AllowsMoreWasteInLargerJobs) {
 
 TEST(BatchBudget, DiscardsAStepThatCouldOverloadAnOwner) {
   const BatchBudget budget(kStateCount);
-  EXPECT_EQ(budget.judge_step({4'000'000, 0, 4'000'000}), StepVerdict::kContinue);
-  EXPECT_EQ(budget.judge_step({4'000'000, 4'000'000, 4'000'000}), StepVerdict::kDiscard);
+  EXPECT_EQ(budget.evaluate_step({4'000'000, 0, 4'000'000}), StepVerdict::kContinue);
+  EXPECT_EQ(budget.evaluate_step({4'000'000, 4'000'000, 4'000'000}), StepVerdict::kDiscard);
 }
 
 // Whether the cost of a rank saturates depends on the rank count.
@@ -51,10 +51,10 @@ TEST(BatchBudget, JudgesAShareNoMoreStrictlyThanTheWhole) {
   for (int index = 0; index < 100'000; ++index) {
     BatchBudget budget(kStateCount);
     const StepCounts share{draw_count(), draw_count() / 64, draw_count()};
-    const StepVerdict share_verdict = budget.judge_share(share);
+    const StepVerdict share_verdict = budget.evaluate_share(share);
     budget.add_changes(draw_count());
-    ASSERT_GE(budget.judge_step({share.touched_count + draw_count(), share.heavy_count + draw_count() / 64,
-                                 share.propagation_cost + draw_count()}),
+    ASSERT_GE(budget.evaluate_step({share.touched_count + draw_count(), share.heavy_count + draw_count() / 64,
+                                    share.propagation_cost + draw_count()}),
               share_verdict);
   }
 }

@@ -1,4 +1,4 @@
-#include "refine/sort.h"
+#include "base/sort.h"
 
 #include <gtest/gtest.h>
 

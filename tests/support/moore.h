@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "automaton/types.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 
@@ -16,7 +16,7 @@ struct MooreResult {
 
 inline std::vector<bool> find_reachable_with_queue(const Automaton& input) {
   std::vector<bool> is_reachable(input.shape.state_count);
-  std::vector<StateId> queue{input.shape.start_state};
+  std::vector<StateId> queue{to_id(input.shape.start_state)};
   is_reachable[input.shape.start_state] = true;
   for (std::size_t head = 0; head < queue.size(); ++head) {
     for (const StateId target : input.rows.get_row(queue[head])) {
@@ -64,7 +64,7 @@ inline MooreResult minimize_with_moore(const Automaton& input) {
 /// Returns the distances from the start, or kNoState.
 inline std::vector<std::uint32_t> compute_distances(const Automaton& input) {
   std::vector<std::uint32_t> distances(input.shape.state_count, kNoState);
-  std::vector<StateId> queue{input.shape.start_state};
+  std::vector<StateId> queue{to_id(input.shape.start_state)};
   distances[queue[0]] = 0;
   for (std::size_t head = 0; head < queue.size(); ++head) {
     for (const StateId target : input.rows.get_row(queue[head])) {

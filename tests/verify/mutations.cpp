@@ -1,5 +1,7 @@
 #include "tests/verify/mutations.h"
 
+#include "base/typed_index.h"
+
 namespace dfamin {
 namespace {
 
@@ -11,12 +13,22 @@ struct Mutator {
   StateId draw_output_state() { return random() % proof.output.shape.state_count; }
 
   /// Chooses a near value, another one of at most `limit`, or rarely an extreme one.
-  void change_value(std::uint32_t& value, std::uint32_t limit) {
+  template <typename Value>
+  void change_value(Value& value, std::uint64_t limit) {
+    using Integer = IntegerOfSize<Value>;
+    const Integer old_value = value;
     const std::uint32_t bits = random();
-    value = draw_element(std::array{value + 1, value - 1, bits % (limit + 1), bits % (limit + 1),
-                                    value ^ 1U << bits % 32, kNoState - bits % 4});
+    const auto other_value = static_cast<Integer>(bits % (limit + 1));
+    const Integer flipped_bit = Integer{1} << bits % (8 * sizeof value);
+    value = draw_element(std::array<Integer, 6>{old_value + 1, old_value - 1, other_value, other_value,
+                                                old_value ^ flipped_bit, ~Integer{0} - bits % 4});
   }
 
+  void change_start_state() {
+    StateId start_state = to_id(proof.output.shape.start_state);
+    change_value(start_state, proof.output.shape.state_count);
+    proof.output.shape.start_state = start_state;
+  }
   void change_target(Automaton& automaton) {
     change_value(draw_element(automaton.rows.targets), automaton.shape.state_count);
   }
@@ -153,7 +165,7 @@ struct Mutator {
         {"output target", [&] { change_target(proof.output); }},
         {"input label", [&] { change_value(draw_element(proof.input.rows.labels), 2); }},
         {"output label", [&] { change_value(draw_element(proof.output.rows.labels), 2); }},
-        {"start state", [&] { change_value(proof.output.shape.start_state, output_count); }},
+        {"start state", [&] { change_start_state(); }},
         {"map entry", [&] { change_value(draw_element(proof.state_map), output_count); }},
         {"search depth", [&] { change_value(draw_element(proof.search_depths), 4); }},
         {"parent", [&] { change_value(draw_element(proof.lineage).parent, output_count); }},

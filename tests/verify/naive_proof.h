@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "automaton/certificate.h"
+#include "rows/lineage.h"
 
 namespace dfamin {
 
@@ -20,7 +21,7 @@ struct Proof {
   Automaton input;
   Automaton output;
   std::vector<StateId> state_map;
-  std::vector<std::uint32_t> search_depths;
+  std::vector<SearchDepth> search_depths;
   std::vector<Lineage> lineage;
   std::vector<Jump> jumps;
   std::vector<std::vector<TraceWord>> trace_passes;  ///< By input state, for the seed 0.

@@ -1,9 +1,9 @@
 #include "tests/verify/stored_proof.h"
 
-#include "automaton/digest.h"
-#include "automaton/row_codec.h"
 #include "base/record_codec.h"
 #include "collective/in_process.h"
+#include "rows/row_codec.h"
+#include "rows/row_digest.h"
 
 namespace dfamin {
 namespace {
@@ -65,7 +65,8 @@ Dataset store_column(SegmentStore& store, const PieceEnds& ends, const std::vect
 StoredProof::StoredProof(const Proof& proof, bool is_remote)
     : store(is_remote),
       input_checksum(checksum_rows(0, proof.input.rows)),
-      expected_digest(digest_shape(proof.output.shape) + digest_rows(0, proof.output.rows)),
+      expected_digest(digest_shape(proof.output.shape) +
+                      digest_rows(proof.output.shape, 0, proof.output.rows)),
       expected_state_map(proof.state_map) {
   const StateId chunk_size = 1U << get_chunk_bits(proof.input.shape);
   const PieceEnds chunk_ends = list_multiples(chunk_size, proof.input.shape.state_count);

@@ -84,6 +84,7 @@ struct JobSpecification {
   std::uint64_t scratch_bytes = 0;        ///< See DiskDemand. 0 before release 0.4.0.
   std::uint32_t requested_worker_count = 0;
   JumpMode jump_mode = JumpMode::kAutomatic;
+  IdWidth id_width = IdWidth::k32;  ///< Of the engine.
   std::int32_t priority = 0;
   Revision queue_position = 0;
   bool has_metadata_segments = false;  ///< The job had symbol names or member lists at its seal.
@@ -284,8 +285,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, t
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial_checkpoint, input_checksum,
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
                                                 in_memory_bytes, storage_bytes, extra_storage_bytes,
-                                                scratch_bytes, requested_worker_count, jump_mode, priority,
-                                                queue_position, has_metadata_segments)
+                                                scratch_bytes, requested_worker_count, jump_mode, id_width,
+                                                priority, queue_position, has_metadata_segments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, job_id, creation_position, hash_key, state, reason,
                                                 digest_formula, records_symbol_names, specification, attempt,
                                                 rejection_count, plan, memory, retry_at, is_requeued,

@@ -119,6 +119,7 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
       {"requires_job_id", record.requires_job_id},
       {"records_symbol_names", record.records_symbol_names},
       {"digest_formula", record.digest_formula},
+      {"id_bits", record.specification.id_width},
       {"priority", record.specification.priority},
       {"queue_position", find_queue_position(job, snapshot)},
       {"phase", include_if(has_started, get_phase_name(progress.current.phase))},

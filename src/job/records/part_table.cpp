@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "api/part_ranges.h"
+#include "automaton/stored_numbers.h"
 #include "base/serialization.h"
 #include "job/records/job_table.h"
 #include "job/records/paged_read.h"
@@ -124,7 +125,7 @@ void read_members(SegmentStore& store, std::span<PartRecord> parts) {
     if (part.member_list.size == 0) continue;
     part.members.clear();
     for (const auto& [row_count, hash] : Bytes((list++)->bytes).reinterpret_as<StoredMember>())
-      part.members.push_back({static_cast<StateNumber>(row_count), {hash}});
+      part.members.push_back({row_count, {hash}});
   }
 }
 
@@ -148,8 +149,10 @@ Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> part
     std::ranges::copy(part.segments, std::back_inserter(segments));
     if (part.segments.empty()) manifests.push_back({part.manifest, 0, part.manifest.size});
   }
-  for (const SharedBytes& manifest : store.read_ranges(manifests))
-    std::ranges::copy(Bytes(manifest.bytes).reinterpret_as<DatasetSegment>(), std::back_inserter(segments));
+  for (const SharedBytes& manifest : store.read_ranges(manifests)) {
+    for (ByteReader reader(manifest.bytes); !reader.get_remaining().empty();)
+      segments.push_back(read_segment(reader, get_id_width(parts[0].range.shape.state_count)));
+  }
   std::ranges::sort(segments, {}, &DatasetSegment::first_state);
   return segments;
 }

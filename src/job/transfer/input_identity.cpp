@@ -6,9 +6,9 @@
 
 #include "api/job_service.h"
 #include "automaton/digest.h"
-#include "automaton/input_segment.h"
 #include "base/ordered_pipeline.h"
 #include "job/records/job_table.h"
+#include "rows/dispatch.h"
 
 namespace dfamin {
 namespace {
@@ -27,8 +27,8 @@ RowSums& RowSums::operator+=(const RowSums& other) {
 RowSums hash_stored_segment(SegmentStore& store, const SegmentRef& segment, const Shape& shape,
                             const RowHashKey& key, DigestFormula formula) {
   const SegmentRange range{segment, 0, segment.size};
-  const ValidSegment valid =
-      validate_input_segment(store.read_ranges({&range, 1})[0].bytes, shape, key, formula);
+  const ValidSegment valid = get_row_operations(shape).validate_input_segment(
+      store.read_ranges({&range, 1})[0].bytes, shape, key, formula);
   return {valid.summary.checksum, valid.digest, valid.hash};
 }
 

@@ -6,21 +6,28 @@
 
 #include <algorithm>
 
+#include "automaton/stored_numbers.h"
+
 namespace dfamin {
 namespace {
 
 constexpr std::uint64_t kTokenVersion = 3;
 
-struct Token {
-  StoredSegment segment;
-  std::uint64_t hash = 0;
-};
+// A token is a StoredSegment, with the state numbers of the job's shape, and its hash_token.
 
-std::uint64_t hash_token(const StoredSegment& segment, JobId job_id, const Shape& shape) {
+Bytes encode_segment(const StoredSegment& segment, const Shape& shape) {
+  static_assert(Serializable<StoredSegment> && offsetof(StoredSegment, extent) == 0);
   ByteWriter writer;
-  writer.write_value(segment);
+  write_segments(writer, {&segment.extent, 1}, get_id_width(shape.state_count));
+  writer.write_bytes(std::as_bytes(std::span(&segment, 1)).subspan(sizeof segment.extent));
+  return writer.take_bytes();
+}
+
+std::uint64_t hash_token(ByteSpan segment, JobId job_id, const Shape& shape) {
+  ByteWriter writer;
+  writer.write_bytes(segment);
   writer.write_value(job_id);
-  writer.write_value(shape);
+  write_shape(writer, shape, get_id_width(shape.state_count));
   const Bytes bytes = writer.take_bytes();
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), kTokenVersion);
 }
@@ -34,19 +41,28 @@ StoredSegment decode_receipt(const SegmentReceipt& receipt, JobId job_id, const 
 }  // namespace
 
 SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const Shape& shape) {
-  const Token token{segment, hash_token(segment, job_id, shape)};
+  Bytes token = encode_segment(segment, shape);
+  const std::uint64_t hash = hash_token(token, job_id, shape);
+  token.append(std::as_bytes(std::span(&hash, 1)));
   return {segment.extent.first_state, segment.extent.end_state, segment.digest, segment.hash,
-          absl::WebSafeBase64Escape(std::string(view_as_text(std::as_bytes(std::span(&token, 1)))))};
+          absl::WebSafeBase64Escape(std::string(view_as_text(token)))};
 }
 
 std::optional<StoredSegment> find_stored_segment(const SegmentReceipt& receipt, JobId job_id,
                                                  const Shape& shape) {
   std::string bytes;
-  if (!absl::WebSafeBase64Unescape(receipt.token, &bytes) || bytes.size() != sizeof(Token))
+  if (!absl::WebSafeBase64Unescape(receipt.token, &bytes) || bytes.size() < sizeof(std::uint64_t))
     return std::nullopt;
-  const auto token = ByteReader(view_as_bytes(bytes)).read_value<Token>();
-  if (token.hash != hash_token(token.segment, job_id, shape)) return std::nullopt;
-  return token.segment;
+  const std::size_t segment_size = bytes.size() - sizeof(std::uint64_t);
+  const ByteSpan token = view_as_bytes(bytes);
+  if (ByteReader(token.subspan(segment_size)).read_value<std::uint64_t>() !=
+      hash_token(token.first(segment_size), job_id, shape))
+    return std::nullopt;
+  ByteReader reader(token.first(segment_size));
+  StoredSegment segment{read_segment(reader, get_id_width(shape.state_count))};
+  std::ranges::copy(reader.get_remaining(),
+                    std::as_writable_bytes(std::span(&segment, 1)).begin() + sizeof segment.extent);
+  return segment;
 }
 
 PartRecord assemble_part(const FinishedPart& part, JobId job_id) {

@@ -52,7 +52,8 @@ ResourceEstimate add_pending_results(ResourceEstimate estimate, const JobSnapsho
   for (const auto& [name, job] : snapshot.jobs) {
     const JobSpecification& specification = job->record.specification;
     if (!job->record.has_ended())
-      estimate.storage_bytes += specification.input_bytes + specification.shape.state_count * sizeof(StateId);
+      estimate.storage_bytes +=
+          specification.input_bytes + specification.shape.state_count * get_id_bytes(specification.id_width);
   }
   return estimate;
 }
@@ -161,6 +162,8 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
         std::ranges::any_of(parts, [](const PartRecord& part) { return part.member_list.size > 0; });
     record.specification.requested_worker_count = options.worker_count;
     record.specification.jump_mode = options.jump_mode;
+    record.specification.id_width =
+        get_id_width(record.specification.shape.state_count, options.min_id_width);
     record.specification.priority = options.priority;
     record.specification.queue_position = job.read_revision;
     record.submitted_at = get_unix_time();

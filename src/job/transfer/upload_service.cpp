@@ -3,14 +3,15 @@
 #include "api/job_name.h"
 #include "api/part_ranges.h"
 #include "api/protocol.h"
-#include "automaton/input_segment.h"
-#include "engine/run_count.h"
+#include "automaton/stored_numbers.h"
+#include "engine/engine.h"
 #include "job/records/job_lifecycle.h"
 #include "job/records/legacy_submission.h"
 #include "job/records/symbol_store.h"
 #include "job/scheduler/planning.h"
 #include "job/transfer/input_identity.h"
 #include "job/transfer/receipt.h"
+#include "rows/dispatch.h"
 
 namespace dfamin {
 namespace {
@@ -29,6 +30,7 @@ void validate_next_part(const PartRange* previous, const PartRange& part) {
   std::vector descriptions{describe_part(part, "new")};
   if (previous != nullptr) descriptions.push_back(describe_part(*previous, "new"));
   validate_parts(descriptions);
+  validate_job_size(descriptions[0]);
 }
 
 /// For the requests that tell a client the job's ID. All others must have that.
@@ -74,7 +76,8 @@ ValidSegment validate_segment(ByteSpan segment, const PartRange& part, std::uint
                               const RowHashKey& key, DigestFormula formula) {
   validate_next_part(nullptr, part);
   try {
-    const ValidSegment valid = validate_input_segment(segment, part.shape, key, formula);
+    const ValidSegment valid =
+        get_row_operations(part.shape).validate_input_segment(segment, part.shape, key, formula);
     const SegmentSummary& summary = valid.summary;
     if (valid.min_state < part.first_state || valid.max_state >= part.get_end_state()) {
       throw CorruptDataError(fmt::format("rows from state {} exceed the part", summary.range.first_state));
@@ -201,8 +204,9 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
   // A sealed job has all its rows, so only their hash is needed.
   SegmentReceipt receipt{summary.range.first_state, summary.range.get_end_state(), valid.digest, valid.hash};
   if (job.record.state != JobState::kUploading) return receipt;
-  const std::uint64_t run_count = estimate_run_count(segment, part.shape);
-  const std::uint64_t extra_patch_count = estimate_extra_patch_count(segment, part.shape);
+  const std::uint64_t run_count = get_engine_operations(part.shape).estimate_run_count(segment, part.shape);
+  const std::uint64_t extra_patch_count =
+      get_engine_operations(part.shape).estimate_extra_patch_count(segment, part.shape);
   SegmentRef stored;
   try {
     stored =
@@ -273,9 +277,10 @@ void UploadService::assemble_records(const Job& job, const PartList& parts, Reco
     new_records.push_back(&record);
     std::ranges::transform(record.segments, std::back_inserter(references), &DatasetSegment::segment);
     if (record.segments.size() == 1) continue;
-    const Dataset segments = std::exchange(record.segments, {});
-    writes.emplace_back(&record,
-                        store->put_segment(Bytes(std::as_bytes(std::span(segments))), Retention::kInput));
+    ByteWriter manifest;
+    write_segments(manifest, std::exchange(record.segments, {}),
+                   get_id_width(record.range.shape.state_count));
+    writes.emplace_back(&record, store->put_segment(manifest.take_bytes(), Retention::kInput));
   }
   write_members(*store, new_records);
   for (auto& [record, write] : writes) record->manifest = write.get();

@@ -177,12 +177,15 @@ void EpochRun::start_ranks(GroupRegistry& groups) {
         directory / fmt::format("{}.{}.{}.trace.csv", job_.name, job_.revision, node_.config.address.id),
         *group_);
   }
-  if (attempt_.has_damaged_scratch.exchange(false)) attempt_.caches.clear();
+  if (attempt_.has_damaged_scratch.exchange(false)) attempt_.engines.clear();
   const std::uint32_t reduction_count = job_.record.memory.reduction_count;
-  if (std::exchange(attempt_.reduction_count, reduction_count) != reduction_count) attempt_.caches.clear();
-  attempt_.caches.resize(rank_count);
+  if (std::exchange(attempt_.reduction_count, reduction_count) != reduction_count) attempt_.engines.clear();
+  attempt_.engines.resize(rank_count);
   for (Rank index = 0; index < rank_count; ++index) {
-    if (!attempt_.caches[index]) attempt_.caches[index] = create_shard_cache();
+    if (!attempt_.engines[index])
+      attempt_.engines[index] =
+          get_engine_operations(job_.record.specification.shape, job_.record.specification.id_width)
+              .create_engine();
     rank_threads_.emplace_back([this, index] { catch_errors([&] { run_rank(index); }); });
   }
 }
@@ -201,13 +204,13 @@ void EpochRun::run_rank(Rank local_index) {
   RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
   std::optional<TracingCommunicator> tracer;
   if (trace_) tracer.emplace(communicator, *trace_, sink.get_position());
-  Shard shard(tracer ? *tracer : communicator, *store_, placement_,
-              get_cluster_profile(communicator, job_.record.digest_formula));
-  shard.memory = {
+  RankEnvironment environment{tracer ? *tracer : communicator, *store_, placement_,
+                              get_cluster_profile(communicator, job_.record.digest_formula)};
+  environment.memory = {
       get_memory_budget(job_.record, node_.config.memory_limit_bytes) / group_->get_local_rank_count(),
       &scratch_space_};
-  shard.report_step = std::bind_front(&RankSink::report_step, &sink);
-  shard.report_theft = [&](Rank victim, std::size_t task_count) {
+  environment.report_step = std::bind_front(&RankSink::report_step, &sink);
+  environment.report_theft = [&](Rank victim, std::size_t task_count) {
     spdlog::info("event=tasks_stolen job={} phase={} victim_rank={} task_count={}", job_.name,
                  get_phase_name(sink.get_position().progress.phase), victim, task_count);
   };
@@ -218,7 +221,7 @@ void EpochRun::run_rank(Rank local_index) {
     const JobThreadScope memory_scope;
     hash_input_parts(node_, job_, *store_, communicator);
     Checkpoint result =
-        run_engine(shard, std::move(*checkpoint), options, sink, *attempt_.caches[local_index]);
+        attempt_.engines[local_index]->run_epoch(environment, std::move(*checkpoint), options, sink);
     Buffer<WorkerUsage> usages;
     if (local_index == 0) usages.push_back(attempt_.usage_meter.get_usage(get_bytes_sent()));
     usages = gather_records<WorkerUsage>(communicator, usages);
@@ -226,7 +229,7 @@ void EpochRun::run_rank(Rank local_index) {
   } catch (const VerificationError& error) {
     if (is_root) committer_->reject_result(error);
   } catch (const std::bad_alloc&) {
-    attempt_.caches[local_index].reset();  // It may be half built.
+    attempt_.engines[local_index].reset();  // It may be half built.
     throw;
   } catch (const ScratchError&) {
     attempt_.has_damaged_scratch = true;
@@ -250,7 +253,11 @@ std::optional<Checkpoint> EpochRun::start_committer() {
   try {
     const Bytes encoded = read_slices(*store_, checkpoint);
     committer_->set_resumed_checkpoint(encoded);
-    return decode_checkpoint(encoded);
+    Checkpoint resumed = decode_checkpoint(encoded);
+    // A coordinator of an earlier release drops `id_width` from the record.
+    if (resumed.id_width != job->record.specification.id_width)
+      throw UnsupportedVersionError("checkpoint has another ID width than the job");
+    return resumed;
   } catch (const NewerVersionError&) {
     throw;
   } catch (const UnsupportedVersionError& error) {

@@ -18,8 +18,8 @@ struct AttemptState {
   JobId job_id = 0;
   std::uint32_t attempt = 0;
   std::uint32_t reduction_count = 0;  ///< See MemoryHistory. `caches` were built for its budget.
-  std::vector<std::shared_ptr<ShardCache>> caches;  ///< By local rank.
-  std::atomic<bool> has_damaged_scratch = false;    ///< The next epoch trusts none of `caches`.
+  std::vector<std::unique_ptr<RankEngine>> engines;  ///< By local rank.
+  std::atomic<bool> has_damaged_scratch = false;     ///< The next epoch trusts none of `caches`.
   UsageMeter usage_meter;
 };
 

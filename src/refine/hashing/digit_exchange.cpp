@@ -1,8 +1,8 @@
 #include "refine/hashing/digit_exchange.h"
 
-#include "refine/sort.h"
+#include "base/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Consecutive states of one chunk.
@@ -10,7 +10,7 @@ struct StateRange {
   StateId get_end() const { return first + count; }
 
   StateId first;
-  StateId count;
+  StateCount count;
 };
 
 /// Ascending ranges for each rank or index.
@@ -36,7 +36,8 @@ Buffer<StateRange> unite_requests(const Requests& requests, unsigned chunk_bits)
   if (requests.size() == 1) return requests[0];
   Buffer<std::uint64_t> keys;
   for (const Buffer<StateRange>& request : requests) {
-    for (const StateRange range : request) keys.push_back(pack_pair(range.first, range.count));
+    for (const StateRange range : request)
+      keys.push_back(pack_pair(narrow_cast(range.first), narrow_cast(range.count)));
   }
   sort_keys(keys);
   Buffer<StateRange> ranges;
@@ -76,9 +77,9 @@ std::vector<DigitSelection> forward_requests(const Shard& shard, Requests& reque
     for (const StateRange range : std::exchange(request, {})) {
       if (outer->get_end() <= range.first && (++outer)->get_end() <= range.first)
         outer = std::ranges::upper_bound(ranges, range.first, {}, &StateRange::get_end);
-      selection.add_range(reply_offsets[find_source(range)] + range_offsets[outer - ranges.begin()] +
-                              (range.first - outer->first),
-                          range.count);
+      selection.add_range(narrow_cast(reply_offsets[find_source(range)] +
+                                      range_offsets[outer - ranges.begin()] + (range.first - outer->first)),
+                          narrow_cast(range.count));
     }
   }
   requests = exchange_records(shard.communicator, outbox, options).messages;
@@ -102,17 +103,15 @@ bool are_relays_profitable(const Shard& shard, const Requests& requests) {
   std::uint64_t sent_count = 0;
   for (const auto& message : exchange_records(shard.communicator, digit_counts).messages)
     sent_count += message[0];
-  const auto saturate_count = [](std::uint64_t count) -> std::uint32_t {
-    return std::min<std::uint64_t>(count, UINT32_MAX);
-  };
+  const auto saturate_count = [](std::uint64_t count) -> std::uint32_t { return saturate_to_32_bits(count); };
   const std::vector<Summary> loads = exchange_summaries(
       shard.communicator, {saturate_count(sent_count / kMinImbalance), saturate_count(received_count)});
-  const std::uint32_t max_sent_load = std::ranges::max(loads)[0];
+  const std::uint32_t max_sent_load = narrow_cast(std::ranges::max(loads)[0]);
   return std::ranges::all_of(loads, [&](const Summary& load) { return max_sent_load > load[1]; });
 }
 
 RankRange get_relay_group(const Shard& shard) {
-  const Rank size = 1U << std::bit_width(shard.rank_count) / 2;
+  const Rank size = 1U << get_bit_width(shard.rank_count) / 2;
   const Rank first = shard.rank / size * size;
   return {first, std::min(size, shard.rank_count - first)};
 }
@@ -142,7 +141,7 @@ DigitExchange::DigitExchange(const Shard& shard, std::span<const EdgeIndex> inde
   for (Buffer<StateRange>& request : requests) {
     DigitSelection& selection = hops_.back().selections.emplace_back();
     for (const StateRange range : std::exchange(request, {}))
-      selection.add_range(shard.placement.locate_state(range.first).index, range.count);
+      selection.add_range(shard.placement.locate_state(range.first).index, narrow_cast(range.count));
   }
   std::ranges::reverse(hops_);
 }
@@ -164,4 +163,4 @@ std::vector<Bytes> DigitExchange::exchange_digits(
   }
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -3,7 +3,7 @@
 #include "refine/hashing/digit_selection.h"
 #include "refine/index/edge_index.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The communication of hash rounds. Each rank requests the ranges of its targets once. Both ends of a link
 /// then know them in ascending order, so a message is nothing but their digits. The ranks of a node
@@ -35,4 +35,4 @@ class DigitExchange {
   std::vector<Hop> hops_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,6 +1,6 @@
 #include "refine/hashing/digit_selection.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// These digits fit one word, wherever in a byte they start.
@@ -45,4 +45,4 @@ Bytes DigitSelection::copy_digits(const std::byte* source) const {
   return digits;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

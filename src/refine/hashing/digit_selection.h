@@ -1,8 +1,9 @@
 #pragma once
 
 #include "automaton/trace.h"
+#include "rows/ids.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// *Packed* digits fill each byte from its lowest bits on.
 inline constexpr std::size_t kDigitsPerByte = 8 / kDigitBits;
@@ -28,4 +29,4 @@ class DigitSelection {
   std::size_t digit_count_ = 0;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -8,7 +8,7 @@
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE {
 
 /// `digit` points to the digit of the target before the first entry. Returns that of the last entry. The loop
 /// is bound by its instruction count, which the shifts of newer instruction sets reduce.
@@ -33,11 +33,11 @@ const std::uint8_t* add_entries(EntryPointer entries, std::size_t count, RunForm
   return digit;
 }
 
-}  // namespace dfamin::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 HWY_EXPORT(add_entries);
@@ -61,7 +61,7 @@ DigitSums::DigitSums(const Shard& shard, const EdgeIndex& edges, std::uint64_t s
   for (const SymbolSet& set : edges.get_symbol_sets()) {
     DigitSum weight = 0;
     for_each_bit(set.mask, set.first_symbol,
-                 [&](std::size_t symbol) { weight += get_digit_coefficient(seed, symbol); });
+                 [&](std::size_t symbol) { weight += get_digit_coefficient(seed, narrow_cast(symbol)); });
     set_weights_.push_back(weight);
   }
 }
@@ -87,5 +87,5 @@ void DigitSums::sum_digits(ByteSpan packed_digits, Visitor visit) {
   *difference = 0;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
 #endif

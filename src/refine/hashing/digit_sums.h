@@ -3,7 +3,7 @@
 #include "automaton/trace.h"
 #include "refine/index/edge_index.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Computes the DigitSum of each row of an edge index, in one sweep over its entries. As for fingerprints, a
 /// run takes two additions to a difference array.
@@ -24,4 +24,4 @@ class DigitSums {
   Buffer<DigitSum> differences_;  ///< By position. 0 between calls.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

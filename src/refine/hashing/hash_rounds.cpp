@@ -7,7 +7,7 @@
 #include "refine/rounds/mixed_exchange.h"
 #include "shard/shard_io.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Fingerprints use the lower indexes of draw_hash_coefficient.
@@ -224,4 +224,4 @@ IndexedBuffer<LocalIndex, std::uint64_t> run_hash_rounds(const RefineContext& co
   return HashRounds(context, indexes, subscriptions).run_passes();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -6,7 +6,7 @@
 #include "refine/context.h"
 #include "refine/index/subscriptions.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Continues from the passes in `context.checkpoint`, for as long as they split many blocks.
 /// Returns the hash of each local state's trace.
@@ -14,4 +14,4 @@ IndexedBuffer<LocalIndex, std::uint64_t> run_hash_rounds(const RefineContext& co
                                                          std::span<const EdgeIndex> indexes,
                                                          const Subscriptions& subscriptions);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,6 +1,6 @@
 #include "refine/hashing/pass_gain.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// One block in this many is sampled. The few hot states would make that erratic, so all of them count, apart
@@ -92,4 +92,4 @@ std::uint64_t estimate_pass_gain(const Shard& shard, Buffer<Subblock> sample,
   return (sum_summaries(gains, 0) << 32) + sum_summaries(gains, 1);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "automaton/trace.h"
+#include "base/sort.h"
 #include "refine/index/subscriptions.h"
-#include "refine/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 struct SampledSubblock {
   auto get_key() const { return std::tuple(high_hash, low_hash, word); }
@@ -30,4 +30,4 @@ Buffer<SampledSubblock> sample_subblocks(const Shard& shard, const Subscriptions
 std::uint64_t estimate_pass_gain(const Shard& shard, Buffer<SampledSubblock> sample,
                                  SubblockExchange exchange_messages);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

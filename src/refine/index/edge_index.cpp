@@ -3,7 +3,7 @@
 #include "refine/bitmap.h"
 #include "refine/index/symbol_set_ids.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr unsigned kMinSetBits = 15;
@@ -32,7 +32,8 @@ void append_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, Run
         set_id != SymbolSetIds::kNoId) [[likely]] {
       append_run(run, set_id);
     } else {
-      for_each_bit(run.mask, run.first_symbol, [&](std::size_t symbol) { append_run(run, symbol); });
+      for_each_bit(run.mask, run.first_symbol,
+                   [&](std::size_t symbol) { append_run(run, narrow_cast(symbol)); });
     }
   }
 }
@@ -40,15 +41,16 @@ void append_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, Run
 }  // namespace
 
 EdgeIndex::EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk> chunks)
-    : chunk_bits_(shard.chunk_bits), position_bits_(std::bit_width((chunks.size() << chunk_bits_) - 1)) {
+    : chunk_bits_(shard.chunk_bits), position_bits_(get_bit_width((chunks.size() << chunk_bits_) - 1)) {
+  constexpr int kMaxTargetBits = 31;
   constexpr int kMinPartitionBits = 4;
   constexpr int kMaxPartitionBits = 10;
   constexpr std::size_t kPatchesPerPartition = 8192;
-  const auto state_bits = static_cast<int>(std::bit_width(shard.shape.state_count));
+  const auto state_bits = static_cast<int>(get_bit_width(shard.shape.state_count));
   const int partition_bits = std::clamp(
-      static_cast<int>(std::bit_width(chunks.size() * input.get_patches_per_chunk() / kPatchesPerPartition)),
+      static_cast<int>(get_bit_width(chunks.size() * input.get_patches_per_chunk() / kPatchesPerPartition)),
       kMinPartitionBits, kMaxPartitionBits);
-  target_bits_ = std::min<unsigned>(std::max(state_bits - partition_bits, 1),
+  target_bits_ = std::min<unsigned>(std::clamp(state_bits - partition_bits, 1, kMaxTargetBits),
                                     count_free_bits(position_bits_) - kMinSetBits);
   row_order_.reserve(chunks.size() << chunk_bits_);
   for (const Chunk& chunk : chunks) {
@@ -78,7 +80,7 @@ void EdgeIndex::build_entries(const Shard& shard, InputRows& input, MemoryLimits
   partitions_.clear();
 
   PagedBuckets buckets = list_runs(shard, input, limits.unsorted_bytes);
-  format_ = RunFormat(position_bits_, std::bit_width(symbol_sets_.size() - 1));
+  format_ = RunFormat(position_bits_, get_bit_width(symbol_sets_.size() - 1));
   // A slot for each target costs 4 bytes a state on every rank, so more ranks need more entries to justify
   // it.
   const std::size_t min_direct_count = (std::size_t{std::min(shard.rank_count, 4U)} << target_bits_) * 4 / 5;
@@ -111,14 +113,15 @@ PagedBuckets EdgeIndex::list_runs(const Shard& shard, InputRows& input, std::uin
   constexpr std::uint64_t kRunBytesPerSet = 512;
   const std::uint64_t max_set_count =
       std::max<std::uint64_t>(max_memory_bytes / kRunBytesPerSet, 1U << kMinSetBits);
-  SymbolSetIds set_ids(shard.shape.symbol_count, std::min<std::uint64_t>(format.set_mask, max_set_count - 1));
+  SymbolSetIds set_ids(shard.shape.symbol_count,
+                       narrow_cast(std::min<std::uint64_t>(format.set_mask, max_set_count - 1)));
   PagedBuckets buckets(((shard.shape.state_count - 1) >> target_bits_) + 1,
                        std::min(chunk_starts_.size() * input.get_patches_per_chunk(),
                                 max_memory_bytes / sizeof(PagedBuckets::Value)));
   ScratchWriter writer(shard.memory.scratch_space, "runs");
   for (std::size_t chunk = 0; chunk < chunk_starts_.size(); ++chunk) {
     shard.report_step({"listing edges", chunk, chunk_starts_.size()});
-    const auto base_position = static_cast<std::uint32_t>(chunk << chunk_bits_);
+    const auto base_position = narrow_cast(chunk << chunk_bits_);
     const LocalIndex first_index = shard.placement.locate_state(chunk_starts_[chunk]).index;
     find_edge_runs(input.unpack_chunk(shard.chunks[first_index >> chunk_bits_]),
                    std::span(row_order_).subspan(base_position), [&](std::span<const EdgeRun> runs) {
@@ -207,4 +210,4 @@ void update_edge_indexes(const Shard& shard, InputRows& input, std::vector<EdgeI
   if (!missing.empty()) indexes.emplace_back(shard, input, missing);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -7,7 +7,7 @@
 #include "refine/index/edge_runs.h"
 #include "refine/index/index_partition.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The transitions of some chunks, as runs (edge_runs.h) sorted by target. Independent of the
 /// placement, so that it outlives an epoch. Not thread-safe, not even for reading.
@@ -79,8 +79,8 @@ class EdgeIndex {
     const std::uint64_t size = std::uint64_t{1} << target_bits_;
     for (std::uint64_t base = first_target / size * size; base < end_target; base += size) {
       partitions_[base / size].visit_targets(
-          std::max<StateId>(first_target, base) - base, std::min(end_target - base, size), window_,
-          [&](EntryPointer entries, std::span<const StateId> targets) {
+          to_id(std::max<std::uint64_t>(first_target, base) - base), to_id(std::min(end_target - base, size)),
+          window_, [&](EntryPointer entries, std::span<const StateId> targets) {
             const RunFormat format = format_;
             for (std::size_t index = 0; index < targets.size(); ++index)
               visit(static_cast<StateId>(base + targets[index]), format.get_run(entries + index));
@@ -127,4 +127,4 @@ void update_edge_indexes(const Shard& shard, InputRows& input, std::vector<EdgeI
 void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeIndex> indexes,
                         std::uint64_t reserved_bytes_per_state = kRoundBytesPerState);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

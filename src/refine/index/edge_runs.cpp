@@ -6,10 +6,10 @@
 #define HWY_TARGET_INCLUDE "refine/index/edge_runs.cpp"
 #include <hwy/foreach_target.h>
 
-#include "automaton/row_ops-inl.h"
+#include "rows/row_ops-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE {
 
 /// Whether most of a sample of `symbols` are alone in their group. Then grouping costs more than it saves.
 template <typename FindGroup>
@@ -88,11 +88,11 @@ HWY_FLATTEN void append_all_runs(const DenseRows& rows, std::span<const std::uin
   }
 }
 
-}  // namespace dfamin::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 HWY_EXPORT(append_all_runs);
 
@@ -107,5 +107,5 @@ void find_edge_runs(const DenseRows& rows, std::span<const std::uint16_t> row_or
   HWY_DYNAMIC_DISPATCH(append_all_runs)(rows, row_order.first(rows.get_row_count()), visit);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
 #endif

@@ -9,7 +9,7 @@
 
 #include "refine/input_rows.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 struct EdgeRun {
   SymbolMask mask;
@@ -29,4 +29,4 @@ using RunVisitor = absl::FunctionRef<void(std::span<const EdgeRun>)>;
 /// with the order of `rows`.
 void find_edge_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order, RunVisitor visit);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

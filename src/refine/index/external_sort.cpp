@@ -2,9 +2,9 @@
 
 #include <queue>
 
-#include "refine/sort.h"
+#include "base/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Sorted values in a scratch file.
@@ -60,4 +60,4 @@ bool visit_sorted_values(const BucketContent& content, std::size_t max_value_cou
   return true;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

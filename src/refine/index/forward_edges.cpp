@@ -1,6 +1,6 @@
 #include "refine/index/forward_edges.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::size_t kWindowsPerArray = 32;
@@ -11,7 +11,7 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
                   absl::FunctionRef<void(LocalIndex, std::span<const StateId>)> visit) {
   for (const Chunk& chunk : chunks) {
     const DenseRows* rows = nullptr;
-    for (StateId row = 0; row < chunk.state_count; ++row) {
+    for (RowOffset row = 0; row < chunk.state_count; ++row) {
       if (!is_selected(chunk.first_index.add_offset(row))) continue;
       if (rows == nullptr) rows = &context.input.unpack_chunk(chunk);
       visit(chunk.first_index.add_offset(row), rows->get_row(row));
@@ -96,7 +96,7 @@ void ForwardEdges::add_chunk(InputRows& input, const Chunk& chunk, PackedRows& p
 
 bool ForwardEdges::add_rows(const Chunk& chunk, const PackedRows& packed) {
   bool has_references = false;
-  for (StateId row = 0; row < chunk.state_count; ++row) {
+  for (RowOffset row = 0; row < chunk.state_count; ++row) {
     const std::uint32_t first_patch = packed.patch_offsets[row];
     rows_[chunk.first_index.add_offset(row)] = {
         first_patch, static_cast<std::uint16_t>(packed.patch_offsets[row + 1] - first_patch),
@@ -125,12 +125,13 @@ void ForwardEdges::copy_patches(const Chunk& chunk, const PackedRows& packed) {
 /// Whether a sample shows that whole rows would take at most twice the memory of the patches. Stored targets
 /// take none, so they are copied only if most rows have a reference.
 bool ForwardEdges::inherits_few_targets(const Chunk& chunk) const {
-  constexpr StateId kSampleSize = 4;
+  constexpr StateCount kSampleSize = 4;
   const ChunkPatches& patches = chunks_[chunk.first_index >> chunk_bits_];
   std::size_t target_count = 0;
-  StateId reference_count = 0;
+  StateCount reference_count = 0;
   for (StateId sample = 1; sample <= kSampleSize; ++sample) {
-    const LocalIndex index = chunk.first_index.add_offset(chunk.state_count * sample / (kSampleSize + 1));
+    const LocalIndex index =
+        chunk.first_index.add_offset(narrow_cast(chunk.state_count * sample / (kSampleSize + 1)));
     target_count += get_targets(index).size();
     reference_count += rows_[index].reference_distance != 0 ? 1 : 0;
   }
@@ -146,8 +147,7 @@ void ForwardEdges::flatten_row(LocalIndex index) {
   if (patches.copied_targets.empty())
     patches.copied_targets.append({patches.targets, patches.symbols.size()});
   const PatchList list = collect_patches(index, [](LocalIndex) { return false; });
-  rows_[index] = {static_cast<std::uint32_t>(patches.symbols.size()),
-                  static_cast<std::uint16_t>(list.targets.size()), 0};
+  rows_[index] = {narrow_cast(patches.symbols.size()), static_cast<std::uint16_t>(list.targets.size()), 0};
   patches.symbols.append(list.symbols);
   patches.copied_targets.append(list.targets);
   patches.targets = patches.copied_targets.data();
@@ -156,7 +156,7 @@ void ForwardEdges::flatten_row(LocalIndex index) {
 void ForwardEdges::flatten_all_rows(const Chunk& chunk) {
   ChunkPatches& patches = get_patches(chunk.first_index);
   const std::size_t old_count = patches.symbols.size();
-  for (StateId row = 0; row < chunk.state_count; ++row) flatten_row(chunk.first_index.add_offset(row));
+  for (RowOffset row = 0; row < chunk.state_count; ++row) flatten_row(chunk.first_index.add_offset(row));
   for (Row& row : std::span(rows_).subspan(chunk.first_index, chunk.state_count))
     row.first_patch -= old_count;
   patches = {.copied_targets = Buffer<StateId>(std::span(patches.copied_targets).subspan(old_count))};
@@ -171,7 +171,7 @@ void ForwardEdges::flatten_long_chains(const Chunk& chunk) {
   ChunkPatches& patches = get_patches(chunk.first_index);
   const std::size_t old_count = patches.symbols.size();
   Buffer<std::uint32_t> costs(chunk.state_count, 0);
-  for (StateId offset = chunk.state_count; offset-- > 0;) {
+  for (RowOffset offset = chunk.state_count; offset-- > 0;) {
     const Row row = rows_[chunk.first_index.add_offset(offset)];
     if (row.reference_distance == 0) continue;
     if (const std::uint32_t cost = costs[offset] + row.patch_count + kCostPerRow; cost <= max_cost) {
@@ -230,4 +230,4 @@ ForwardEdges::PatchList ForwardEdges::collect_patches(LocalIndex index, StateFil
   }
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -8,7 +8,7 @@
 #include "refine/context.h"
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 using StateFilter = absl::FunctionRef<bool(LocalIndex)>;
 
@@ -19,7 +19,7 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
 
 /// The targets of the states of this rank, for searches that ignore symbols.
 ///
-/// The rows stay in the form of patches (automaton/packed_rows.h), at 8 bytes a state and 6 a patch. A search
+/// The rows stay in the form of patches (rows/packed_rows.h), at 8 bytes a state and 6 a patch. A search
 /// seldom needs the inherited targets of a row: they are also targets of its reference, and so are of no
 /// interest if that state is *covered*, which means that the search makes at least as good an offer from it.
 ///
@@ -87,7 +87,7 @@ class ForwardEdges {
 
  private:
   struct Row {
-    std::uint32_t first_patch;  ///< In its chunk. If the other fields are 0, the only target instead.
+    StateId first_patch;  ///< In its chunk. If the other fields are 0, the only target instead.
     std::uint16_t patch_count;
     std::uint16_t reference_distance;  ///< 0 if the row has no reference.
   };
@@ -156,4 +156,4 @@ class ForwardEdges {
   mutable std::vector<ScratchWindow> windows_;  ///< A direct-mapped cache of pages for each type of value.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -3,10 +3,10 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "base/sort.h"
 #include "refine/index/external_sort.h"
-#include "refine/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The first pass of a counting sort. Returns 0, followed by the index of the first key of each digit.
@@ -57,7 +57,7 @@ unsigned choose_slot_bits(std::size_t entry_count, const IndexPartition::Layout&
   };
   unsigned best_bits =
       layout.target_bits -
-      std::min<unsigned>(std::bit_width(entry_count / layout.entries_per_slot), layout.target_bits);
+      std::min<unsigned>(get_bit_width(entry_count / layout.entries_per_slot), layout.target_bits);
   for (unsigned slot_bits = best_bits; slot_bits-- > 0;) {
     if (count_bytes(slot_bits) < count_bytes(best_bits)) best_bits = slot_bits;
   }
@@ -109,7 +109,7 @@ std::optional<IndexPartition> IndexPartition::sort_on_disk(const BucketContent& 
   const auto extend_directory = [&](std::size_t slot) {
     while (partition.directory_.size() <= slot) partition.directory_.push_back(entry_count);
   };
-  std::uint64_t previous_target = kNoState;
+  std::uint64_t previous_target = UINT64_MAX;
   const auto append_entry = [&](std::uint64_t key) {
     const std::uint64_t target = key >> (64 - layout.target_bits);
     extend_directory(target >> partition.slot_bits_);
@@ -139,7 +139,7 @@ void IndexPartition::scatter_entries(const BucketContent& sort_keys, unsigned ta
                             size = std::size_t{entry_bytes_}](std::uint64_t key) {
     const std::uint64_t entry = make_entry(key, target_bits, target_shift);
     // Two overlapping words leave the neighbors intact.
-    const std::uint32_t last_word = entry >> 8 * (size - sizeof last_word);
+    const std::uint32_t last_word = get_low_bits(entry >> 8 * (size - sizeof last_word));
     std::byte* output = entries + cursors[get_digit(key)]++ * size;
     std::memcpy(output, &entry, sizeof last_word);
     std::memcpy(output + size - sizeof last_word, &last_word, sizeof last_word);
@@ -208,4 +208,4 @@ void IndexPartition::visit_entries(ScratchWindow& window, EntryVisitor visit) co
   }
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "automaton/types.h"
 #include "refine/index/paged_buckets.h"
 #include "refine/index/run_format.h"
+#include "rows/ids.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The entries of an edge index whose targets agree in their high bits, sorted by target. A directory has a
 /// *slot* for each range of targets, so an entry needs only the few bits that tell those apart. The entries
@@ -107,4 +107,4 @@ class IndexPartition {
   std::uint8_t entry_bytes_ = 0;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::size_t kValuesPerLine = 8;
@@ -91,4 +91,4 @@ BucketContent PagedBuckets::take_content(std::size_t bucket) {
   return std::move(contents_[bucket]);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

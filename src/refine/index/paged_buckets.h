@@ -6,8 +6,9 @@
 #include <vector>
 
 #include "base/scratch_file.h"
+#include "rows/ids.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The values of one of PagedBuckets, in the order in which they were appended.
 struct BucketContent {
@@ -69,4 +70,4 @@ class PagedBuckets {
   std::vector<Group> groups_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -6,7 +6,10 @@
 #include <cstdint>
 #include <cstring>
 
-namespace dfamin {
+#include "base/bits.h"
+#include "rows/ids.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The transitions on a set of symbols from the states at the positions [`first`, `end`) into one target.
 struct IndexedRun {
@@ -44,7 +47,7 @@ struct RunFormat {
   RunFormat(unsigned position_bits, unsigned set_bits)
       : set_shift(kPositionShift + position_bits),
         target_shift(set_shift + set_bits),
-        position_mask((std::uint64_t{1} << position_bits) - 1),
+        position_mask(narrow_cast((std::uint64_t{1} << position_bits) - 1)),
         set_mask((1U << set_bits) - 1) {}
 
   /// Returns the bits between the flag and the target.
@@ -61,11 +64,13 @@ struct RunFormat {
   static std::size_t get_length(EntryPointer entry) {
     return std::to_integer<std::size_t>(*entry.bytes) / 2 + 1;
   }
-  std::uint32_t get_symbol_set(EntryPointer entry) const { return entry[0] >> set_shift & set_mask; }
+  std::uint32_t get_symbol_set(EntryPointer entry) const {
+    return get_low_bits(entry[0] >> set_shift) & set_mask;
+  }
 
   IndexedRun get_run(EntryPointer entry) const {
-    const std::uint32_t first = get_position(entry);
-    return {first, static_cast<std::uint32_t>(first + get_length(entry)), get_symbol_set(entry)};
+    const std::uint32_t first = narrow_cast(get_position(entry));
+    return {first, narrow_cast(first + get_length(entry)), get_symbol_set(entry)};
   }
 
   unsigned set_shift = 0;
@@ -74,4 +79,4 @@ struct RunFormat {
   std::uint32_t set_mask = 0;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -7,7 +7,7 @@
 #include "base/varint.h"
 #include "refine/bitmap.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr unsigned kMaxGroupBits = 4;
@@ -116,14 +116,13 @@ void Subscriptions::append_groups(std::size_t end_group, std::span<const Bytes> 
   for (std::size_t rank = 0; rank < messages.size(); ++rank) {
     std::uint32_t group = 0;
     for (ByteReader reader(messages[rank]); !reader.get_remaining().empty();) {
-      group += decode_zigzag(read_varint(reader));
+      group += decode_zigzag(narrow_cast(read_varint(reader)));
       const auto mask = reader.read_value<std::uint16_t>();
       for_each_bit(mask, group << group_bits_, [&](std::size_t index) {
         std::uint32_t& in_degree = in_degrees_[LocalIndex(index)];
-        in_degree = std::min<std::uint64_t>(in_degree + read_varint(reader), UINT32_MAX);
+        in_degree = saturate_to_32_bits(in_degree + read_varint(reader));
       });
-      requests.push_back(
-          {static_cast<std::uint32_t>(group - first_group), {static_cast<CompactRank>(rank), mask}});
+      requests.push_back({narrow_cast(group - first_group), {static_cast<CompactRank>(rank), mask}});
       ++counts[group - first_group];
     }
   }
@@ -150,4 +149,4 @@ Subscriptions build_subscriptions(const RefineContext& context, std::span<EdgeIn
   return {context.shard, indexes, context.options.batch_record_count};
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

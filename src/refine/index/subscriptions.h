@@ -3,7 +3,7 @@
 #include "refine/context.h"
 #include "refine/index/edge_index.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A Rank in lists that have an element per edge or state.
 using CompactRank = std::uint16_t;
@@ -53,4 +53,4 @@ class Subscriptions {
 /// Collective. Also builds the entries of `indexes`.
 Subscriptions build_subscriptions(const RefineContext& context, std::span<EdgeIndex> indexes);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "automaton/packed_rows.h"
 #include "base/hash.h"
+#include "rows/packed_rows.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Numbers the symbol sets of an edge index. The ID of a single symbol is that symbol.
 class SymbolSetIds {
@@ -43,7 +43,7 @@ class SymbolSetIds {
     if (const auto found = ids_.find({mask, first_symbol}); found != ids_.end()) return found->second;
     if (sets_.size() > (std::popcount(mask) < kMinLargeSetSize ? kMaxSmallSetId : max_id_)) return kNoId;
     sets_.push_back({mask, first_symbol});
-    return ids_[{mask, first_symbol}] = sets_.size() - 1;
+    return ids_[{mask, first_symbol}] = narrow_cast(sets_.size() - 1);
   }
 
   Buffer<SymbolSet> sets_;
@@ -52,4 +52,4 @@ class SymbolSetIds {
   std::array<CacheSlot, 1U << kCacheBits> cache_{};
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

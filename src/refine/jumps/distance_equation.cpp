@@ -1,10 +1,12 @@
 #include "refine/jumps/distance_equation.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
+constexpr std::uint32_t kNoJumpDepth = UINT32_MAX;
+
 struct BlockDepth {
-  std::uint32_t depth = kNoState;
+  std::uint32_t depth = kNoJumpDepth;
   std::uint32_t is_active : 1 = 0;
   std::uint32_t is_source : 31 = 0;
 };
@@ -17,7 +19,7 @@ struct DepthRanges {
             std::max(max_state_depth, other.max_state_depth)};
   }
 
-  std::uint32_t min_source_depth = kNoState;
+  std::uint32_t min_source_depth = kNoJumpDepth;
   std::uint32_t max_source_depth = 0;
   std::uint32_t max_block_depth = 0;
   std::uint32_t max_state_depth = 0;
@@ -25,8 +27,8 @@ struct DepthRanges {
 
 /// The least depths of the members of a block, and of the states that left it in the last round.
 struct MinDepths {
-  std::uint32_t member_depth = kNoState;
-  std::uint32_t departed_depth = kNoState;
+  std::uint32_t member_depth = kNoJumpDepth;
+  std::uint32_t departed_depth = kNoJumpDepth;
 };
 
 /// Collective. Lowers the elements of `owned_blocks`, on all ranks, by the states of `chunks`.
@@ -37,20 +39,21 @@ void report_depths(const JumpScope& scope, std::span<const Chunk> chunks,
     std::uint32_t depth;
     std::uint32_t has_departed;
   };
+  using BlockDepthKey = SortKey<BlockId, std::uint32_t>;
   Outbox<Report> outbox(scope.shard.rank_count);
-  const auto append_reports = [&](std::span<std::uint64_t> pairs, bool has_departed) {
+  const auto append_reports = [&](std::span<BlockDepthKey> pairs, bool has_departed) {
     sort_keys(pairs);
     for (std::size_t index = 0; index < pairs.size(); ++index) {
-      if (index != 0 && get_high(pairs[index]) == get_high(pairs[index - 1])) continue;
-      const StateLocation owner = scope.partition.get_layout().locate_block(BlockId(get_high(pairs[index])));
-      outbox[owner.rank].push_back({owner.index, get_low(pairs[index]), has_departed ? 1U : 0U});
+      if (index != 0 && pairs[index].get_high() == pairs[index - 1].get_high()) continue;
+      const StateLocation owner = scope.partition.get_layout().locate_block(pairs[index].get_high());
+      outbox[owner.rank].push_back({owner.index, pairs[index].get_low(), has_departed ? 1U : 0U});
     }
   };
-  Buffer<std::uint64_t> members;
-  Buffer<std::uint64_t> departures;
-  scope.for_each_member(chunks, [&](LocalIndex index, const Member& member) {
-    if (member.size_class != SizeClass::kLeaf) members.push_back(pack_pair(member.block, depths[index]));
-    if (scope.is_newest(member.block)) departures.push_back(pack_pair(member.parent_block, depths[index]));
+  Buffer<BlockDepthKey> members;
+  Buffer<BlockDepthKey> departures;
+  scope.for_each_member(chunks, [&](LocalIndex index, const StateBlock& member) {
+    if (member.size_class != SizeClass::kLeaf) members.push_back({member.block, depths[index]});
+    if (scope.is_newest(member.block)) departures.push_back({member.parent_block, depths[index]});
   });
   append_reports(members, /*has_departed=*/false);
   append_reports(departures, /*has_departed=*/true);
@@ -72,7 +75,7 @@ Buffer<BlockDepth> describe_owned_blocks(const JumpScope& scope, std::span<const
   for (std::size_t slot = 0; slot < blocks.size(); ++slot) {
     const auto [member_depth, departed_depth] = min_depths[slot];
     // If the shallow members have left, the block that kept its number is the one that marks a chain's end.
-    blocks[slot] = {member_depth, member_depth != kNoState && scope.block_sizes[slot] > 1,
+    blocks[slot] = {member_depth, member_depth != kNoJumpDepth && scope.block_sizes[slot] > 1,
                     departed_depth < member_depth};
   }
   return blocks;
@@ -81,7 +84,7 @@ Buffer<BlockDepth> describe_owned_blocks(const JumpScope& scope, std::span<const
 /// Collective. Describes the block of each state.
 Buffer<BlockDepth> find_block_depths(const JumpScope& scope, std::span<const std::uint32_t> depths) {
   Buffer<BlockDepth> blocks = scope.look_up_blocks<BlockDepth>(describe_owned_blocks(scope, depths), {});
-  scope.for_each_member(scope.shard.chunks, [&](LocalIndex index, const Member& member) {
+  scope.for_each_member(scope.shard.chunks, [&](LocalIndex index, const StateBlock& member) {
     if (blocks[index].is_active == 0) blocks[index].depth = depths[index];
     if (scope.is_newest(member.block)) blocks[index].is_source = 1;
   });
@@ -94,17 +97,33 @@ DepthRanges find_depth_ranges(const Shard& shard, std::span<const BlockDepth> bl
   DepthRanges ranges;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const std::uint32_t depth = blocks[index].depth;
-    if (depth != kNoState)
+    if (depth != kNoJumpDepth)
       ranges = ranges + DepthRanges{.max_block_depth = depth, .max_state_depth = depths[index]};
     if (blocks[index].is_source != 0) ranges = ranges + DepthRanges{depth, depth};
   }
   return all_reduce_value(shard.communicator, ranges);
 }
 
+/// A JumpRecord has 32 bits for a depth. The result may be in `storage`.
+template <typename Depth>
+std::span<const std::uint32_t> narrow_depths(std::span<const Depth> depths, Buffer<std::uint32_t>& storage) {
+  if constexpr (std::same_as<Depth, std::uint32_t>) {
+    return depths;
+  } else {
+    storage.resize(depths.size());
+    std::ranges::transform(depths, storage.begin(), [](Depth depth) {
+      return depth == kUnvisitedDepth ? kNoJumpDepth : narrow_cast(depth);
+    });
+    return storage;
+  }
+}
+
 }  // namespace
 
-DistanceEquation make_distance_equation(const JumpScope& scope, std::span<const std::uint32_t> depths,
+DistanceEquation make_distance_equation(const JumpScope& scope, std::span<const SearchDepth> search_depths,
                                         bool reverses_direction) {
+  Buffer<std::uint32_t> storage;
+  const std::span<const std::uint32_t> depths = narrow_depths(search_depths, storage);
   const Buffer<BlockDepth> blocks = find_block_depths(scope, depths);
   const DepthRanges ranges = find_depth_ranges(scope.shard, blocks, depths);
   const bool leads_away = (ranges.max_block_depth < ranges.max_state_depth / 2) != reverses_direction;
@@ -112,10 +131,11 @@ DistanceEquation make_distance_equation(const JumpScope& scope, std::span<const 
                       .values = Buffer<std::uint64_t>(blocks.size(), 0)};
   for (LocalIndex index{}; index < blocks.size(); ++index) {
     const BlockDepth block = blocks[index];
-    const BlockId number = scope.partition.get_member(index).block;
+    const BlockId number = scope.partition.get_state_block(index).block;
     std::uint32_t length = leads_away ? 0 : block.depth;
     if (leads_away ? scope.is_newest(number) : block.is_source != 0) {
-      if (leads_away) length = scope.shard.shape.state_count;
+      if (leads_away)
+        length = narrow_cast(std::min<StateCount>(scope.shard.shape.state_count, kMaxJumpLength));
       columns.values[index] = pack_pair(
           length, make_source_tag(number, block.depth, ranges.min_source_depth, ranges.max_source_depth));
     }
@@ -126,4 +146,4 @@ DistanceEquation make_distance_equation(const JumpScope& scope, std::span<const 
   return {leads_away ? Direction::kAwayFromStart : Direction::kTowardStart, std::move(columns)};
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

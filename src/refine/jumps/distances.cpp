@@ -2,9 +2,9 @@
 
 #include "refine/index/forward_edges.h"
 #include "refine/jumps/relaxation.h"
-#include "refine/jumps/shortcuts.h"
+#include "refine/jumps/skip_pointers.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::uint32_t kMinHotInDegree = 64;
@@ -28,13 +28,13 @@ class DistanceSolver {
                         .value_or(Buffer<ExpansionState>()),
                     scope.is_resumed) {
     if (direction == Direction::kTowardStart && scope.shard.rank_count > 1)
-      shortcuts_.emplace(scope.context, forest.parents, forest.depths, parameters);
+      skip_pointers_.emplace(scope.context, forest.parents, forest.depths, parameters);
     min_values_.reserve(scope.shard.chunks.size() << scope.shard.chunk_bits);
     for (const EdgeIndex& edges : scope.indexes) {
       for (std::size_t position = 0; position < edges.get_position_count(); ++position) {
         const bool is_used = edges.get_state(position) != kNoState;
-        min_values_.push_back(
-            pack_pair(is_used ? parameters[scope.get_source(edges, position)] : kNoState, 0));
+        min_values_.push_back(pack_pair(
+            is_used ? parameters[scope.get_source(edges, narrow_cast(position))] : JumpRecord::kFixed, 0));
       }
     }
   }
@@ -74,7 +74,7 @@ class DistanceSolver {
   }
 
   std::uint32_t get_slack(LocalIndex index, std::uint64_t value) const {
-    return std::max(forest_.depths[index], get_high(value)) - get_high(value);
+    return narrow_cast(std::max<SearchDepth>(forest_.depths[index], get_high(value)) - get_high(value));
   }
 
   /// Two kinds of value rarely are final: one that gained slack, and that of a hot state at the top of many
@@ -123,8 +123,8 @@ class DistanceSolver {
           relaxation_.send_offer(rank, offer);
         }
       });
-      if (!shortcuts_) continue;
-      shortcuts_->for_each_shortcut(index, get_high(value), [&](StateId ancestor, std::uint32_t distance) {
+      if (!skip_pointers_) continue;
+      skip_pointers_->for_each_pointer(index, get_high(value), [&](StateId ancestor, std::uint32_t distance) {
         relaxation_.send_offer(shard.placement.locate_state(ancestor).rank,
                                {ancestor, 0, get_high(value) - distance, offer.tag});
       });
@@ -155,7 +155,7 @@ class DistanceSolver {
   /// array, which its runs read sequentially.
   Buffer<std::uint64_t> min_values_;
   Buffer<Offer> local_offers_;
-  std::optional<Shortcuts> shortcuts_;
+  std::optional<SkipPointers> skip_pointers_;
 };
 
 }  // namespace
@@ -171,4 +171,4 @@ JumpColumns solve_distances(const JumpScope& scope, const StateDepths& depths, D
   return std::move(columns);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

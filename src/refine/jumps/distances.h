@@ -3,10 +3,10 @@
 #include "refine/jumps/distance_equation.h"
 #include "refine/jumps/state_depths.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Returns the records of a kDistance jump. Continues from
 /// `scope.context.checkpoint`, and saves its progress there, which requires that all rounds are committed.
 JumpColumns solve_distances(const JumpScope& scope, const StateDepths& depths, DistanceEquation equation);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

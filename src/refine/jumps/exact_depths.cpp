@@ -5,7 +5,7 @@
 #include "refine/reachability/shortcut_schedule.h"
 #include "refine/search/parents.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// About half the exchanges of carry_depths.
@@ -16,17 +16,17 @@ constexpr std::uint64_t kNewTreeBackoffFactor = 3;
 
 /// A record of JumpProgress::search_states.
 struct SearchState {
-  StateId parent;
+  PackedId parent;
   std::uint32_t awaits_expansion;
 };
 
 /// Collective. Each reachable state but the start has a predecessor with a lower key, and the others have
 /// kNoState.
-Buffer<std::uint32_t> read_search_keys(const RefineContext& context) {
+Buffer<SearchDepth> read_search_keys(const RefineContext& context) {
   const Shard& shard = context.shard;
-  if (auto keys = load_saved_column<std::uint32_t>(shard, context.checkpoint.quotient.search_depths))
+  if (auto keys = load_saved_column<SearchDepth>(shard, context.checkpoint.quotient.search_depths))
     return *std::move(keys);
-  Buffer<std::uint32_t> keys(shard.local_state_count);
+  Buffer<SearchDepth> keys(shard.local_state_count);
   for (LocalIndex index{}; index < keys.size(); ++index)
     keys[index] = shard.get_state(index) == shard.shape.start_state ? 0 : shard.get_state(index) + 1;
   return keys;
@@ -39,9 +39,9 @@ void replace_deep_parents(const RefineContext& context, Buffer<StateId> improver
   worklist.keep_states([&](LocalIndex index) {
     return improvers[index] != kNoState && parents[index] != kNoState && parents[index] != improvers[index];
   });
-  worklist.look_up_targets<std::uint32_t>(
+  worklist.look_up_targets<SearchDepth>(
       forest.depths, [&](LocalIndex index) { return parents[index]; },
-      [&](LocalIndex index, std::uint32_t parent_depth) {
+      [&](LocalIndex index, SearchDepth parent_depth) {
         if (parent_depth < forest.depths[index]) improvers[index] = kNoState;
       });
   for (LocalIndex index{}; index < parents.size(); ++index) {
@@ -68,7 +68,7 @@ class ExactDepths {
 
  private:
   void load_progress() {
-    std::optional<Buffer<std::uint32_t>> depths = load_saved_column<std::uint32_t>(shard_, progress_.depths);
+    std::optional<Buffer<SearchDepth>> depths = load_saved_column<SearchDepth>(shard_, progress_.depths);
     forest_.parents.assign(shard_.local_state_count, kNoState);
     if (!depths) {
       forest_.depths.assign(shard_.local_state_count, kUnvisitedDepth);
@@ -95,7 +95,7 @@ class ExactDepths {
     for (LocalIndex index{}; index < states.size(); ++index)
       states[index] = {forest_.parents[index], frontier_.test_bit(index) ? 1U : 0U};
     progress_.search_states = write_saved_column<SearchState>(context_, states);
-    save_column<std::uint32_t>(context_, forest_.depths, progress_.depths);
+    save_column<SearchDepth>(context_, forest_.depths, progress_.depths);
   }
 
   DepthSearch& start_search() {
@@ -104,7 +104,7 @@ class ExactDepths {
     return *search_;
   }
 
-  Buffer<StateId> build_search_tree(Buffer<std::uint32_t> keys) {
+  Buffer<StateId> build_search_tree(Buffer<SearchDepth> keys) {
     start_search().list_all_edges();
     return build_spanning_tree(context_, search_->get_edges(), std::move(keys));
   }
@@ -113,10 +113,10 @@ class ExactDepths {
     if (!search_) return;
     frontier_ = Bitmap(shard_.local_state_count);
     search_->for_each_frontier_state(
-        [&](LocalIndex index, std::uint32_t /*depth*/) { frontier_.set_bit(index); });
+        [&](LocalIndex index, SearchDepth /*depth*/) { frontier_.set_bit(index); });
   }
 
-  void lower_depth(LocalIndex index, std::uint32_t depth) {
+  void lower_depth(LocalIndex index, SearchDepth depth) {
     if (search_) return search_->lower_depth(index, depth);
     forest_.depths[index] = depth;
     frontier_.set_bit(index);
@@ -174,12 +174,12 @@ class ExactDepths {
   /// Returns the tree of a search with shortcuts from the frontier, through the states whose depths can still
   /// fall.
   Buffer<StateId> build_frontier_tree() const {
-    std::uint32_t min_depth = kUnvisitedDepth;
+    SearchDepth min_depth = kUnvisitedDepth;
     for (LocalIndex index{}; index < shard_.local_state_count; ++index) {
       if (frontier_.test_bit(index)) min_depth = std::min(min_depth, forest_.depths[index]);
     }
     min_depth = all_reduce_value(shard_.communicator, min_depth, std::ranges::min);
-    Buffer<std::uint32_t> keys(shard_.local_state_count);
+    Buffer<SearchDepth> keys(shard_.local_state_count);
     for (LocalIndex index{}; index < keys.size(); ++index)
       keys[index] = frontier_.test_bit(index) || forest_.depths[index] <= min_depth ? 0 : kUnvisitedDepth;
     DepthSearch search(context_, DepthGoal::kHint, keys, /*is_resumed=*/false, spare_bytes_, &frontier_);
@@ -197,7 +197,7 @@ class ExactDepths {
     const Buffer<StateId> parents = build_frontier_tree();
     carry_depths(
         context_, parents, forest_.depths,
-        [&](LocalIndex index, std::uint32_t depth) {
+        [&](LocalIndex index, SearchDepth depth) {
           lower_depth(index, depth);
           forest_.parents[index] = parents[index];
         },
@@ -225,4 +225,4 @@ StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed, 
   return ExactDepths(context, is_resumed, spare_bytes).compute_forest();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

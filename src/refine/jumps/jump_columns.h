@@ -1,9 +1,10 @@
 #pragma once
 
 #include "automaton/certificate.h"
+#include "rows/ids.h"
 #include "shard/placement.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The fields of the JumpRecord of each state, by LocalIndex.
 struct JumpColumns {
@@ -17,4 +18,4 @@ struct JumpColumns {
   Buffer<std::uint64_t> values;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

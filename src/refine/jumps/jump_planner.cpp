@@ -9,7 +9,7 @@
 #include "refine/search/saved_progress.h"
 #include "shard/shard_io.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// A distance jump is skipped if it would lose this fraction of the next round's blocks.
@@ -17,7 +17,7 @@ constexpr std::uint64_t kLostShare = 3;
 /// The path hash is tried first if the last round created at most this many blocks, of this mean size. Its
 /// probe ignores smaller blocks.
 constexpr std::uint64_t kMaxPeriodicBlockCount = 16;
-constexpr StateId kLargeBlockSize = 32;
+constexpr StateCount kLargeBlockSize = 32;
 constexpr std::uint32_t kProbedPathLength = 10;
 /// See estimate_depths.
 constexpr std::uint32_t kRootInDegree = 1U << 18;
@@ -49,6 +49,26 @@ bool prefers_path_hash(const JumpScope& scope) {
              kLargeBlockSize * block_count;
 }
 
+/// Collective.
+bool exceeds_jump_length(const Shard& shard, std::span<const SearchDepth> depths) {
+  const auto is_too_deep = [](SearchDepth depth) {
+    return depth != kUnvisitedDepth && depth > kMaxJumpLength;
+  };
+  return shard.shape.state_count > kMaxJumpLength &&
+         is_true_on_any_rank(shard.communicator, std::ranges::any_of(depths, is_too_deep));
+}
+
+template <typename Count>
+Buffer<std::uint32_t> saturate_counts(Buffer<Count> counts) {
+  if constexpr (std::same_as<Count, std::uint32_t>) {
+    return counts;
+  } else {
+    Buffer<std::uint32_t> saturated(counts.size());
+    std::ranges::transform(counts, saturated.begin(), saturate_to_32_bits);
+    return saturated;
+  }
+}
+
 /// Starts to store a JumpRecord for each state.
 void append_records(const Shard& shard, const JumpColumns& columns, DatasetWriter& writer) {
   const JumpColumns::SourceTag* source = columns.source_tags.begin();
@@ -76,7 +96,7 @@ JumpColumns split_records(std::span<const JumpRecord> records) {
 }
 
 /// Collective. Like make_distance_equation, but a jump that was interrupted before saves the result.
-DistanceEquation load_or_make_equation(const JumpScope& scope, std::span<const std::uint32_t> depths,
+DistanceEquation load_or_make_equation(const JumpScope& scope, std::span<const SearchDepth> depths,
                                        bool reverses_direction) {
   JumpProgress& progress = scope.context.checkpoint.jump_progress;
   if (!scope.is_resumed) return make_distance_equation(scope, depths, reverses_direction);
@@ -141,12 +161,12 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
   // Only now, because the checkpoints within a jump must repeat this check.
   std::uint64_t interval = is_forced() ? 1 + number / 4 : get_check_interval(checkpoint);
   if (is_due && !jump) interval = std::max<std::uint64_t>(interval, number);
-  checkpoint.next_jump_check_round = std::min<std::uint64_t>(number + interval, UINT32_MAX);
+  checkpoint.next_jump_check_round = saturate_to_32_bits(number + interval);
 }
 
 std::optional<JumpPlanner::Jump> JumpPlanner::try_forced_jump(const JumpScope& scope, BeginJump begin_jump) {
   const std::uint64_t choice =
-      mix_bits(pack_pair(context_.checkpoint.progress.round, scope.first_newest_block));
+      mix_bits(fold_pair(context_.checkpoint.progress.round, scope.first_newest_block));
   if (choice % 2 != 0) return try_path_hash_jump(scope, begin_jump);
   if (choice % 4 == 0) {
     if (std::optional<Jump> jump = try_early_jump(scope, begin_jump)) return jump;
@@ -168,7 +188,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_early_jump(const JumpScope& sc
   scope.shard.report_step({"jump: depths"});
   const std::optional<StateDepths> depths =
       estimate_depths(scope, is_forced() ? kForcedRootInDegree : kRootInDegree);
-  if (!depths) return std::nullopt;
+  if (!depths || exceeds_jump_length(scope.shard, depths->depths)) return std::nullopt;
   begin_jump(kJumpBytesPerState);
   scope.shard.report_step({"jump"});
   return Jump{
@@ -194,6 +214,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope&
     exact_depths_ =
         compute_exact_depths(context_, scope.is_resumed, shard.memory.get_spare_bytes(used_bytes));
   }
+  if (exceeds_jump_length(shard, exact_depths_->depths)) return std::nullopt;
   scope.shard.report_step({"jump"});
   const auto failure_count =
       std::ranges::count_if(context_.checkpoint.quotient.jumps, [&](const JumpCertificate& jump) {
@@ -207,7 +228,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope&
 
 std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope& scope,
                                                                  BeginJump begin_jump) const {
-  Buffer<StateId> block_sizes = scope.look_up_blocks<StateId>(scope.block_sizes, 1);
+  Buffer<std::uint32_t> block_sizes = saturate_counts(scope.look_up_blocks<StateCount>(scope.block_sizes, 1));
   const std::optional<std::uint32_t> symbol =
       is_forced() ? find_path_symbol(scope, block_sizes, 2, 1)
                   : find_path_symbol(scope, block_sizes, kLargeBlockSize, kProbedPathLength);
@@ -237,4 +258,4 @@ void JumpPlanner::apply_jump(const Jump& jump, const JumpRound& round) const {
   context_.checkpoint.quotient.jumps.push_back(std::exchange(certificate, {}));
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -7,7 +7,7 @@
 #include "refine/rounds/rank_partition.h"
 #include "refine/rounds/round_log.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// What a jump needs of the current round.
 struct JumpRound {
@@ -56,4 +56,4 @@ class JumpPlanner {
   std::optional<StateDepths> exact_depths_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

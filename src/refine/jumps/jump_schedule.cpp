@@ -2,7 +2,7 @@
 
 #include "refine/jumps/probes.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::uint32_t kMinCheckInterval = 16;
@@ -87,4 +87,4 @@ bool is_early_jump_due(const JumpScope& scope) {
          has_slow_blocks(scope, get_price(context.options) / 4);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

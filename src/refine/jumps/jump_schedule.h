@@ -9,7 +9,7 @@
 
 #include "refine/jumps/jump_scope.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 std::uint32_t get_first_check_round(const Checkpoint& checkpoint);
 
@@ -29,4 +29,4 @@ bool is_jump_due(const JumpScope& scope);
 /// on an input that is large enough for dozens of machines: on fewer, the rounds that it can save cost less.
 bool is_early_jump_due(const JumpScope& scope);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,12 +1,12 @@
 #pragma once
 
+#include "base/sort.h"
 #include "refine/bitmap.h"
 #include "refine/index/subscriptions.h"
 #include "refine/rounds/rank_partition.h"
 #include "refine/search/batches.h"
-#include "refine/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The partition after the last round, and the means to follow transitions backward.
 struct JumpScope {
@@ -15,13 +15,13 @@ struct JumpScope {
   /// Calls `visit(index, member)` for each state of `chunks`.
   void for_each_member(std::span<const Chunk> chunks, auto visit) const {
     for (const Chunk& chunk : chunks)
-      for_each_state(chunk, [&](LocalIndex index) { visit(index, partition.get_member(index)); });
+      for_each_state(chunk, [&](LocalIndex index) { visit(index, partition.get_state_block(index)); });
   }
 
   Buffer<LocalIndex> list_newest_members() const {
     Buffer<LocalIndex> members;
     for (LocalIndex index{}; index < shard.local_state_count; ++index) {
-      if (is_newest(partition.get_member(index).block)) members.push_back(index);
+      if (is_newest(partition.get_state_block(index).block)) members.push_back(index);
     }
     return members;
   }
@@ -38,7 +38,7 @@ struct JumpScope {
     for (const std::span<const Chunk> batch : plan_state_batches(context)) {
       Buffer<LocalIndex> members;
       Buffer<StateId> blocks;
-      for_each_member(batch, [&](LocalIndex index, const Member& member) {
+      for_each_member(batch, [&](LocalIndex index, const StateBlock& member) {
         if (member.size_class == SizeClass::kLeaf) return;
         members.push_back(index);
         blocks.push_back(member.block);
@@ -62,4 +62,4 @@ struct JumpScope {
   bool is_resumed;  ///< The epoch began with this round, so a fault has probably interrupted its jump.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

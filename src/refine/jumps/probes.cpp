@@ -1,6 +1,6 @@
 #include "refine/jumps/probes.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Collective. Calls `visit(edges, run, target_block)` for the runs of the local `edges` into the `targets`
@@ -11,7 +11,8 @@ void visit_runs(const JumpScope& scope, std::span<const LocalIndex> targets, Vis
   for (bool has_more = true; has_more;) {
     for (std::size_t count = 0; !targets.empty() && count < scope.context.options.batch_record_count;
          targets = targets.subspan(1)) {
-      const Change target{scope.shard.get_state(targets[0]), scope.partition.get_member(targets[0]).block};
+      const Change target{scope.shard.get_state(targets[0]),
+                          scope.partition.get_state_block(targets[0]).block};
       scope.subscriptions.for_each_subscriber(targets[0], [&](Rank rank) {
         outbox[rank].push_back(target);
         ++count;
@@ -40,15 +41,17 @@ bool sample_states(const Shard& shard, Buffer<LocalIndex>& states) {
   return count != 0;
 }
 
-/// Collective. Sums the low halves of the `pairs` of all ranks by their high half, the key. Returns the sums
-/// of the keys that hash to this rank, in ascending order.
-Buffer<std::uint64_t> sum_by_key(const Shard& shard, Buffer<std::uint64_t> pairs) {
+using KeyedCount = SortKey<StateId, StateCount>;
+
+/// Collective. Sums the counts of the `pairs` of all ranks by their key. Returns the sums of the keys that
+/// hash to this rank, in ascending order.
+Buffer<KeyedCount> sum_by_key(const Shard& shard, Buffer<KeyedCount> pairs) {
   const auto combine_pairs = [&] {
     sort_keys(pairs);
     std::size_t count = 0;
-    for (const std::uint64_t pair : pairs) {
-      if (count != 0 && get_high(pairs[count - 1]) == get_high(pair)) {
-        pairs[count - 1] += get_low(pair);
+    for (const KeyedCount pair : pairs) {
+      if (count != 0 && pairs[count - 1].get_high() == pair.get_high()) {
+        pairs[count - 1] = {pair.get_high(), pairs[count - 1].get_low() + pair.get_low()};
       } else {
         pairs[count++] = pair;
       }
@@ -56,18 +59,23 @@ Buffer<std::uint64_t> sum_by_key(const Shard& shard, Buffer<std::uint64_t> pairs
     pairs.resize(count);
   };
   combine_pairs();
-  Outbox<std::uint64_t> outbox(shard.rank_count);
-  for (const std::uint64_t pair : pairs) outbox[mix_bits(get_high(pair)) % outbox.size()].push_back(pair);
+  Outbox<KeyedCount> outbox(shard.rank_count);
+  for (const KeyedCount pair : pairs) outbox[mix_bits(pair.get_high()) % outbox.size()].push_back(pair);
   pairs = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
   combine_pairs();
   return pairs;
 }
 
-/// Collective. Returns a share of the number of distinct pairs of a block and the `mask` bits of a summary,
-/// among the states that have a summary. Blocks of one member are left out if they are known to be such.
-std::uint64_t count_distinct_summaries(const JumpScope& scope, std::span<const std::uint64_t> summaries,
-                                       std::uint64_t mask, std::size_t slice_count) {
-  using Key = std::array<std::uint32_t, 3>;
+/// The greatest block of the targets of a state, and a hash of all.
+using TargetSummary = SortKey<StateId, std::uint32_t>;
+constexpr TargetSummary kNoSummary(0, 0);
+
+/// Collective. Returns a share of the number of distinct pairs of a block and a summary with `hash_mask`
+/// applied, among the states that have a summary. Blocks of one member are left out if they are known to be
+/// such.
+std::uint64_t count_distinct_summaries(const JumpScope& scope, std::span<const TargetSummary> summaries,
+                                       std::uint32_t hash_mask, std::size_t slice_count) {
+  using Key = std::array<StateId, 3>;
   const auto sort_distinct = [](Buffer<Key>& keys) {
     std::ranges::sort(keys);
     keys.resize(std::unique(keys.begin(), keys.end()) - keys.begin());
@@ -76,13 +84,14 @@ std::uint64_t count_distinct_summaries(const JumpScope& scope, std::span<const s
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     Outbox<Key> outbox(scope.shard.rank_count);
     for (LocalIndex index{}; index < summaries.size(); ++index) {
-      if (summaries[index] == 0) continue;
-      const Member member = scope.partition.get_member(index);
-      const std::uint64_t summary = summaries[index] & mask;
-      const std::uint64_t hash = mix_bits(mix_bits(summary) + member.block);
+      if (summaries[index] == kNoSummary) continue;
+      const StateBlock member = scope.partition.get_state_block(index);
+      const TargetSummary summary(summaries[index].get_high(), summaries[index].get_low() & hash_mask);
+      const std::uint64_t hash =
+          mix_bits(mix_bits(fold_pair(summary.get_high(), summary.get_low())) + member.block);
       if (!can_split(member.size_class) || get_low(hash) % slice_count != slice) continue;
       outbox[scope.shard.placement.get_shares().find_owner(get_high(hash), 32)].push_back(
-          {member.block, get_high(summary), get_low(summary)});
+          {member.block, summary.get_high(), summary.get_low()});
     }
     std::ranges::for_each(outbox, sort_distinct);
     Buffer<Key> keys = concatenate_messages(exchange_records(scope.shard.communicator, outbox).messages);
@@ -97,77 +106,80 @@ std::uint64_t count_distinct_summaries(const JumpScope& scope, std::span<const s
 std::uint64_t count_slow_states(const JumpScope& scope, std::uint64_t min_round_count) {
   // The block table has weights, which a few hot states dominate, so a sample of the members is counted here.
   constexpr std::uint32_t kSampleSpacing = 16;
-  Buffer<std::uint64_t> members;
-  Buffer<std::uint64_t> departures;
+  Buffer<KeyedCount> members;
+  Buffer<KeyedCount> departures;
   for (LocalIndex index{}; index < scope.shard.local_state_count; ++index) {
-    const Member member = scope.partition.get_member(index);
+    const StateBlock member = scope.partition.get_state_block(index);
     if (member.size_class != SizeClass::kLeaf && mix_bits(member.state) % kSampleSpacing == 0)
-      members.push_back(pack_pair(member.block, 1));
-    if (scope.is_newest(member.block)) departures.push_back(pack_pair(member.parent_block, 1));
+      members.push_back({member.block, 1});
+    if (scope.is_newest(member.block)) departures.push_back({member.parent_block, 1});
   }
   members = sum_by_key(scope.shard, std::move(members));
   std::uint64_t state_count = 0;
-  for (const std::uint64_t pair : sum_by_key(scope.shard, std::move(departures))) {
-    const std::uint64_t* block = std::ranges::lower_bound(members, pack_pair(get_high(pair), 0));
-    if (block == members.end() || get_high(*block) != get_high(pair)) continue;
-    const std::uint64_t size = std::uint64_t{get_low(*block)} * kSampleSpacing;
-    if (size >= min_round_count * get_low(pair)) state_count += size;
+  for (const KeyedCount pair : sum_by_key(scope.shard, std::move(departures))) {
+    const KeyedCount* block = std::ranges::lower_bound(members, KeyedCount(pair.get_high(), 0));
+    if (block == members.end() || block->get_high() != pair.get_high()) continue;
+    const std::uint64_t size = std::uint64_t{block->get_low()} * kSampleSpacing;
+    if (size >= min_round_count * pair.get_low()) state_count += size;
   }
   return all_reduce_value(scope.shard.communicator, state_count);
 }
 
 std::uint64_t count_lost_blocks(const JumpScope& scope) {
-  // The high half of a summary is the greatest block of the state's targets, and the low half a hash of all.
-  Buffer<std::uint64_t> summaries(scope.shard.local_state_count, 0);
-  visit_runs(
-      scope, scope.list_newest_members(), [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId block) {
-        std::uint32_t hash = 0;
-        const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
-        for_each_bit(symbols.mask, symbols.first_symbol,
-                     [&](std::size_t symbol) { hash += get_low(mix_bits(pack_pair(block, symbol))); });
-        for (std::uint32_t position = run.first; position < run.end; ++position) {
-          std::uint64_t& summary = summaries[scope.get_source(edges, position)];
-          summary = pack_pair(std::max<std::uint32_t>(get_high(summary), block), get_low(summary) + hash);
-        }
-      });
+  Buffer<TargetSummary> summaries(scope.shard.local_state_count, kNoSummary);
+  visit_runs(scope, scope.list_newest_members(),
+             [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId block) {
+               std::uint32_t hash = 0;
+               const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
+               for_each_bit(symbols.mask, symbols.first_symbol,
+                            [&](std::size_t symbol) { hash += get_low(mix_bits(fold_pair(block, symbol))); });
+               for (std::uint32_t position = run.first; position < run.end; ++position) {
+                 TargetSummary& summary = summaries[scope.get_source(edges, position)];
+                 summary = {std::max<StateId>(summary.get_high(), block), summary.get_low() + hash};
+               }
+             });
 
   // Blocks of one member have one key each, so it makes no difference whether they are known to be such.
   constexpr std::size_t kMaxSliceCount = 8;
-  const std::size_t key_count = summaries.size() - std::ranges::count(summaries, 0U);
+  const std::size_t key_count = summaries.size() - std::ranges::count(summaries, kNoSummary);
   const std::size_t slice_count =
       std::min(all_reduce_value(scope.shard.communicator, key_count, std::ranges::max) /
                        scope.context.options.batch_record_count +
                    1,
                kMaxSliceCount);
-  std::uint64_t lost_count = count_distinct_summaries(scope, summaries, UINT64_MAX, slice_count);
-  lost_count -=
-      count_distinct_summaries(scope, summaries, pack_pair(UINT32_MAX, 0), slice_count);  // Modulo 2^64.
+  std::uint64_t lost_count = count_distinct_summaries(scope, summaries, UINT32_MAX, slice_count);
+  lost_count -= count_distinct_summaries(scope, summaries, 0, slice_count);  // Modulo 2^64.
   return all_reduce_value(scope.shard.communicator, lost_count);
 }
 
-std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<const StateId> block_sizes,
-                                              StateId min_block_size, std::uint32_t path_length) {
+std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope,
+                                              std::span<const std::uint32_t> block_sizes,
+                                              StateCount min_block_size, std::uint32_t path_length) {
   Bitmap is_open(block_sizes.size());
   for (LocalIndex index{}; index < block_sizes.size(); ++index) {
-    if (block_sizes[index] >= min_block_size && !scope.is_newest(scope.partition.get_member(index).block))
+    if (block_sizes[index] >= min_block_size &&
+        !scope.is_newest(scope.partition.get_state_block(index).block))
       is_open.set_bit(index);
   }
   Buffer<LocalIndex> frontier = scope.list_newest_members();
   sample_states(scope.shard, frontier);
-  Buffer<std::uint64_t> counts(scope.shard.shape.symbol_count);
-  for (std::uint32_t symbol = 0; symbol < counts.size(); ++symbol) counts[symbol] = pack_pair(symbol, 0);
+  Buffer<StateCount> symbol_counts(scope.shard.shape.symbol_count, 0);
   visit_runs(scope, frontier, [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId) {
     std::uint32_t count = 0;
     for (std::uint32_t position = run.first; position < run.end; ++position)
       count += is_open.test_bit(scope.get_source(edges, position)) ? 1 : 0;
     const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
-    for_each_bit(symbols.mask, symbols.first_symbol, [&](std::size_t symbol) { counts[symbol] += count; });
+    for_each_bit(symbols.mask, symbols.first_symbol,
+                 [&](std::size_t symbol) { symbol_counts[symbol] += count; });
   });
+  Buffer<KeyedCount> counts;
+  for (const StateCount count : symbol_counts) counts.push_back({to_id(counts.size()), count});
   // Ties go to another symbol in each round.
   std::uint64_t best = 0;
   const std::uint64_t salt = mix_bits(scope.first_newest_block);
-  for (const std::uint64_t pair : sum_by_key(scope.shard, std::move(counts))) {
-    best = std::max(best, pack_pair(get_low(pair), get_high(pair) ^ get_low(salt)));
+  for (const KeyedCount pair : sum_by_key(scope.shard, std::move(counts))) {
+    best = std::max(
+        best, pack_pair(saturate_to_32_bits(pair.get_low()), narrow_cast(pair.get_high()) ^ get_low(salt)));
   }
   const std::uint32_t symbol =
       get_low(all_reduce_value(scope.shard.communicator, best, std::ranges::max)) ^ get_low(salt);
@@ -188,4 +200,4 @@ std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<
   return symbol;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -6,7 +6,7 @@
 
 #include "refine/jumps/jump_scope.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Returns the number of states in the blocks that the last round split, but so slowly that they
 /// would last `min_round_count` more rounds.
@@ -19,7 +19,8 @@ std::uint64_t count_lost_blocks(const JumpScope& scope);
 /// Collective. Returns the symbol that leads most often from blocks of at least `min_block_size` members into
 /// the newest blocks, if a path of `path_length` such transitions ends there. `block_sizes` has the size of
 /// each state's block.
-std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<const StateId> block_sizes,
-                                              StateId min_block_size, std::uint32_t path_length);
+std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope,
+                                              std::span<const std::uint32_t> block_sizes,
+                                              StateCount min_block_size, std::uint32_t path_length);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

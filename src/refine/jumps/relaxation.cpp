@@ -2,7 +2,7 @@
 
 #include "refine/search/pointer_jumping.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Enough for the cache misses of a group to overlap.
@@ -20,14 +20,15 @@ enum Counter { kIsBusy, kOfferCount, kIsSaveDue };
 /// `value` is the greatest that the states of the path offer to its first one.
 struct ValueLink {
   void append_path(const ValueLink& suffix) {
-    if (get_high(suffix.value) >= length) value = std::max(value, suffix.value - pack_pair(length, 0));
+    if (get_high(suffix.value) >= length)
+      value = std::max(value, suffix.value - pack_pair(narrow_cast(length), 0));
     length += suffix.length;
     next = suffix.next;
   }
   void close_cycle() { next = kNoState; }
 
   StateId next;
-  std::uint32_t length;
+  SearchDepth length;
   std::uint64_t value;
 };
 
@@ -152,4 +153,4 @@ std::span<const LocalIndex> Relaxation::take_group() {
   return group_;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,17 +2,17 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/sort.h"
 #include "refine/bitmap.h"
 #include "refine/search/saved_progress.h"
-#include "refine/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A message of a Relaxation.
 struct Offer {
   std::uint64_t get_value() const { return pack_pair(length, tag); }
 
-  StateId state;
+  PackedId state;
   std::uint32_t argument;  ///< For the receiver to interpret.
   std::uint32_t length;
   std::uint32_t tag;
@@ -113,4 +113,4 @@ class Relaxation {
   bool is_save_due_ = false;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -4,11 +4,11 @@
 #include "refine/search/parents.h"
 #include "refine/search/pointer_jumping.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Collective. Whether the transitions of a sample of the states offer almost no shortcut to `depths`.
-bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_t> depths) {
+bool is_breadth_first(const RefineContext& context, std::span<const SearchDepth> depths) {
   constexpr std::uint32_t kSampledChunkCount = 64;
   constexpr std::uint32_t kSampledRowSpacing = 16;
   constexpr std::uint64_t kRowsPerToleratedShortcut = 1024;
@@ -26,7 +26,7 @@ bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_
         sources.push_back(index);
         targets.append(row);
       });
-  const Buffer<std::uint32_t> target_depths = look_up_states(shard, depths, targets);
+  const Buffer<SearchDepth> target_depths = look_up_states(shard, depths, targets);
   auto balance = static_cast<std::int64_t>(sources.size());
   for (std::size_t edge = 0; edge < targets.size(); ++edge) {
     if (target_depths[edge] > depths[sources[edge / shard.shape.symbol_count]] + 1)
@@ -38,15 +38,15 @@ bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_
 /// `depth` is the least that the states of the path offer to its first one.
 struct DepthLink {
   void append_path(const DepthLink& suffix) {
-    depth = std::min<std::uint64_t>(depth, std::uint64_t{suffix.depth} + length);
+    depth = static_cast<SearchDepth>(std::min<DoubleId>(depth, DoubleId{suffix.depth} + length));
     next = suffix.next;
     length = next == kNoState ? 0 : length + suffix.length;  // 0 takes no bytes in a message.
   }
   void close_cycle() { next = kNoState; }
 
   StateId next;
-  std::uint32_t length;
-  std::uint32_t depth;
+  SearchDepth length;
+  SearchDepth depth;
 };
 
 /// Collective. Whether the jump has saved its equation, so that only the solver can advance it.
@@ -63,8 +63,8 @@ bool has_ascending_tree(const RefineContext& context) {
 }
 
 void carry_depths(const RefineContext& context, std::span<const StateId> parents,
-                  std::span<const std::uint32_t> depths,
-                  absl::FunctionRef<void(LocalIndex, std::uint32_t depth)> lower_depth,
+                  std::span<const SearchDepth> depths,
+                  absl::FunctionRef<void(LocalIndex, SearchDepth depth)> lower_depth,
                   SavedLinks saved_links) {
   const auto make_links = [&] {
     Buffer<DepthLink> links(parents.size());
@@ -90,10 +90,10 @@ std::optional<StateDepths> estimate_depths(const JumpScope& scope, std::uint32_t
   }
   carry_depths(
       scope.context, result.parents, result.depths,
-      [&](LocalIndex index, std::uint32_t depth) { result.depths[index] = depth; },
+      [&](LocalIndex index, SearchDepth depth) { result.depths[index] = depth; },
       SavedLinks(scope.context, LinkKind::kEstimatedDepths, scope.is_resumed && !has_later_stage(scope)));
   if (!is_breadth_first(scope.context, result.depths)) return std::nullopt;
   return result;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -5,11 +5,11 @@
 #include "refine/jumps/jump_scope.h"
 #include "refine/search/saved_links.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A spanning forest of the reachable states, by LocalIndex. Unreachable states have kNoState in both arrays.
 struct StateDepths {
-  Buffer<std::uint32_t> depths;  ///< A function of the automaton alone.
+  Buffer<SearchDepth> depths;  ///< A function of the automaton alone.
   /// A predecessor that is one level shallower, or kNoState for a root. May depend on the topology and on
   /// timing.
   Buffer<StateId> parents;
@@ -21,9 +21,8 @@ bool has_ascending_tree(const RefineContext& context);
 /// Collective. Carries `depths` down the forest of `parents` by pointer jumping, and calls `lower_depth` for
 /// each state whose depth that lowers.
 void carry_depths(const RefineContext& context, std::span<const StateId> parents,
-                  std::span<const std::uint32_t> depths,
-                  absl::FunctionRef<void(LocalIndex, std::uint32_t depth)> lower_depth,
-                  SavedLinks saved_links);
+                  std::span<const SearchDepth> depths,
+                  absl::FunctionRef<void(LocalIndex, SearchDepth depth)> lower_depth, SavedLinks saved_links);
 
 /// Collective. Returns the depths in the forest of lowest predecessors, which cost a fraction of the exact
 /// ones, if a sample shows that the states are numbered breadth-first. An error can only make a jump less
@@ -34,4 +33,4 @@ void carry_depths(const RefineContext& context, std::span<const StateId> parents
 /// `root_in_degree`, such as the start of a copy, are roots too.
 std::optional<StateDepths> estimate_depths(const JumpScope& scope, std::uint32_t root_in_degree);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

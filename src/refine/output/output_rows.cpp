@@ -1,11 +1,12 @@
 #include "refine/output/output_rows.h"
 
-#include "automaton/row_codec.h"
 #include "base/posix_clock.h"
+#include "rows/row_codec.h"
+#include "rows/row_dataset.h"
 #include "shard/distributed_array.h"
 #include "shard/piece_tasks.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The columns of the task of a chunk: its entries of StateMap::output_states and first_output_states.
@@ -15,12 +16,12 @@ enum ChunkColumn : std::uint8_t { kOutputStates, kFirstOutputState };
 constexpr std::uint64_t kBatchesPerCheckpoint = 4;
 
 /// Returns the offsets in `chunk_map` at which the output states from `first_state` on first occur.
-Buffer<StateId> find_representatives(std::span<const StateId> chunk_map, StateId first_state) {
-  Buffer<StateId> offsets(chunk_map.size());
-  StateId count = 0;
-  for (StateId offset = 0; offset < chunk_map.size(); ++offset) {
+Buffer<RowOffset> find_representatives(std::span<const StateId> chunk_map, StateId first_state) {
+  Buffer<RowOffset> offsets(chunk_map.size());
+  LocalCount count = 0;
+  for (RowOffset offset = 0; offset < chunk_map.size(); ++offset) {
     offsets[count] = offset;
-    count += static_cast<StateId>(chunk_map[offset] == first_state + count);
+    count += static_cast<LocalCount>(chunk_map[offset] == first_state + count);
   }
   offsets.resize(count);
   return offsets;
@@ -32,7 +33,7 @@ StateId get_first_output_state(const PieceTask& task) {
 
 /// Sets `packed` to the output rows of `task`, with their input targets.
 void select_output_rows(const PieceTask& task, PackedRows& packed) {
-  const Buffer<StateId> selected =
+  const Buffer<RowOffset> selected =
       find_representatives(task.get_column<StateId>(kOutputStates), get_first_output_state(task));
   if (task.pieces.size() == 1) return select_rows(*task.pieces[0].rows, selected, packed);
   DenseRows rows{task.pieces[0].rows->symbol_count};
@@ -56,7 +57,7 @@ class BatchWriter {
     if (tasks.size() == 1) {  // Needs no copies.
       select_output_rows(tasks[0], selected_);
       state_map_.read_values(selected_.patch_targets, selected_.patch_targets, CallMode::kOneSided);
-      return writer_.add_rows(get_first_output_state(tasks[0]), selected_, compresses_);
+      return add_row_piece(writer_, get_first_output_state(tasks[0]), selected_, compresses_);
     }
     std::vector<PackedRows> pieces;
     Buffer<StateId> targets;
@@ -72,7 +73,7 @@ class BatchWriter {
       PackedRows rows = std::move(pieces[index]);
       rows.patch_targets.append({target, rows.patch_symbols.size()});
       target += rows.patch_symbols.size();
-      writer_.add_rows(get_first_output_state(tasks[index]), rows, compresses_);
+      add_row_piece(writer_, get_first_output_state(tasks[index]), rows, compresses_);
     }
   }
 
@@ -103,7 +104,7 @@ std::vector<PieceTask> make_tasks(const RefineContext& context, std::span<const 
 }
 
 std::uint32_t count_verification_sweeps(const Quotient& quotient) {
-  return 2 + (quotient.traces.pass_count == 0 ? 0 : 1) + quotient.jumps.size();
+  return narrow_cast(2 + (quotient.traces.pass_count == 0 ? 0 : 1) + quotient.jumps.size());
 }
 
 void write_range(const RefineContext& context, std::vector<PieceTask> tasks, BatchWriter write_batch) {
@@ -111,7 +112,7 @@ void write_range(const RefineContext& context, std::vector<PieceTask> tasks, Bat
   const auto decode_piece = [&](const PieceTask&, std::size_t, ByteSpan encoded, PackedRows& rows) {
     decode_validated_rows(encoded, shard.shape.symbol_count, rows);
   };
-  StateId position = 0;
+  StateNumber position = 0;
   const auto process_batch = [&](std::span<const PieceTask> batch) {
     position = std::max(position, batch[0].first_state);
     shard.report_step({"writing rows", position, shard.shape.state_count,
@@ -158,4 +159,4 @@ void write_output_rows(const RefineContext& context, StateMap state_map) {
   context.commit_checkpoint();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

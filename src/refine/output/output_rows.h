@@ -2,7 +2,7 @@
 
 #include "refine/output/state_map.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Stores the output rows that `context.checkpoint` lacks, and commits Phase::kVerification.
 ///
@@ -10,4 +10,4 @@ namespace dfamin {
 /// consecutive output rows. Each chunk is therefore an independent PieceTask.
 void write_output_rows(const RefineContext& context, StateMap state_map);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

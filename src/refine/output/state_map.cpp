@@ -3,17 +3,18 @@
 #include "base/record_codec.h"
 #include "refine/bitmap.h"
 #include "refine/block_layout.h"
+#include "rows/lineage.h"
 #include "shard/chunk_scan.h"
 #include "shard/lookup.h"
 #include "shard/shard_io.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The output state of a block, for the owner of the block.
 struct BlockValue {
   LocalIndex slot;
-  StateId value;
+  PackedId value;
 };
 
 /// The local states in one range of all states. The exchanges of a slice fit a batch.
@@ -47,7 +48,7 @@ void mark_representatives(const Shard& shard, const BlockLayout& layout, const P
   Buffer<StateId> blocks;
   Buffer<StateId> members;
   for (LocalIndex index = slice.begin; index < slice.end; ++index) {
-    const Member& member = partition[index];
+    const StateBlock& member = partition[index];
     if (member.block == kNoBlock) continue;
     if (can_split(member.size_class)) {
       blocks.push_back(member.block);
@@ -118,21 +119,23 @@ Buffer<StateId> list_needed_blocks(const Partition& partition, const Slice& slic
 /// Finds the birth round of a block in constant expected time.
 class BirthRounds {
  public:
-  explicit BirthRounds(std::span<const StateId> block_counts)
-      : block_counts_(block_counts), shift_(std::bit_width(block_counts.back() / (4 * block_counts.size()))) {
+  explicit BirthRounds(std::span<const StateNumber> block_counts)
+      : block_counts_(block_counts), shift_(get_bit_width(block_counts.back() / (4 * block_counts.size()))) {
     for (std::uint64_t slot = 0; slot <= (std::uint64_t{block_counts.back()} >> shift_) + 1; ++slot) {
-      first_rounds_.push_back(std::ranges::upper_bound(block_counts, slot << shift_) - block_counts.begin());
+      first_rounds_.push_back(
+          narrow_cast(std::ranges::upper_bound(block_counts, slot << shift_) - block_counts.begin()));
     }
   }
 
   std::uint32_t find_round(BlockId block) const {
     const std::uint32_t* slot = &first_rounds_[block >> shift_];
-    return std::upper_bound(block_counts_.begin() + slot[0], block_counts_.begin() + slot[1], block) -
-           block_counts_.begin();
+    return narrow_cast(
+        std::upper_bound(block_counts_.begin() + slot[0], block_counts_.begin() + slot[1], block) -
+        block_counts_.begin());
   }
 
  private:
-  std::span<const StateId> block_counts_;
+  std::span<const StateNumber> block_counts_;
   unsigned shift_;
   Buffer<std::uint32_t> first_rounds_;  ///< The birth round of every 2^shift_-th block.
 };
@@ -221,4 +224,4 @@ void StateMap::commit_writes(const RefineContext& context) {
   context.commit_checkpoint();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -5,7 +5,7 @@
 #include "refine/context.h"
 #include "refine/partition.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// One rank's share of the map from input states to output states.
 class StateMap {
@@ -28,4 +28,4 @@ class StateMap {
   std::optional<std::pair<DatasetWriter, DatasetWriter>> writers_;  ///< Of the state map and the lineage.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,10 +1,10 @@
 #include "refine/reachability/forest_shortcut.h"
 
+#include "base/sort.h"
 #include "refine/search/parents.h"
 #include "refine/search/pointer_jumping.h"
-#include "refine/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Collective. Returns the number of predecessors of each state within a sample of the rows.
@@ -19,7 +19,7 @@ Buffer<std::uint32_t> sample_in_degrees(const RefineContext& context, const Forw
   for (const std::span<const Chunk> batch : plan_state_batches(context, kTargetsPerState)) {
     Buffer<StateId> targets;
     for (const Chunk& chunk : batch) {
-      for (StateId row = 0; row < chunk.state_count;) {
+      for (RowOffset row = 0; row < chunk.state_count;) {
         const std::span<const StateId> row_targets = edges.get_targets(chunk.first_index.add_offset(row));
         targets.append(row_targets);
         row += 1 + mix_bits(chunk.first_state + row) % (1 + 2 * (row_targets.size() - 1) / kTargetsPerState);
@@ -35,7 +35,7 @@ Buffer<std::uint32_t> sample_in_degrees(const RefineContext& context, const Forw
     }
     for (const Buffer<Count>& message : exchange_records(shard.communicator, outbox).messages) {
       for (const auto [index, count] : message)
-        in_degrees[index] = std::min<std::uint64_t>(std::uint64_t{in_degrees[index]} + count, UINT32_MAX);
+        in_degrees[index] = saturate_to_32_bits(std::uint64_t{in_degrees[index]} + count);
     }
   }
   return in_degrees;
@@ -46,7 +46,7 @@ Buffer<std::uint32_t> sample_in_degrees(const RefineContext& context, const Forw
 struct RootLink {
   void append_path(const RootLink& suffix) {
     // A path on which a state occurs twice has passed all ancestors.
-    next = suffix.root == root ? kNoState : suffix.next;
+    next = suffix.root == root ? kNoState : StateId{suffix.next};
     if (suffix.get_priority() > get_priority()) {
       root = suffix.root;
       root_in_degree = suffix.root_in_degree;
@@ -58,11 +58,11 @@ struct RootLink {
   void close_cycle() { next = kNoState; }
   std::pair<std::uint32_t, std::uint64_t> get_priority() const { return {root_in_degree, mix_bits(root)}; }
 
-  StateId next;
-  std::uint32_t length;
-  StateId root;
+  PackedId next;
+  PackedId length;
+  PackedId root;
   std::uint32_t root_in_degree;  ///< Its bit width, or kVisitedInDegree.
-  std::uint32_t distance;
+  PackedId distance;
 };
 
 constexpr std::uint32_t kVisitedInDegree = 33;
@@ -75,8 +75,9 @@ ParentGraph build_parent_graph(const RefineContext& context, const ForwardEdges&
     return {select_random_parents(context, edges), Buffer<std::uint32_t>(context.shard.local_state_count, 0)};
   Buffer<std::uint32_t> in_degrees = sample_in_degrees(context, edges);
   // Smaller differences are mostly noise, and ties save offers.
-  Buffer<std::uint32_t> keys = in_degrees;
-  for (std::uint32_t& key : keys) key = std::countl_zero(key / 2);
+  Buffer<SearchDepth> keys(in_degrees.size());
+  std::ranges::transform(in_degrees, keys.begin(),
+                         [](std::uint32_t in_degree) { return std::countl_zero(in_degree / 2); });
   return {select_parents(context, edges, keys), std::move(in_degrees)};
 }
 
@@ -87,16 +88,16 @@ ForestShortcut::ForestShortcut(const RefineContext& context, DepthSearch& search
     const StateId state = context.shard.get_state(index);
     links[index] = search.is_visited(index)
                        ? RootLink{kNoState, 0, state, kVisitedInDegree, 0}
-                       : RootLink{graph.parents[index], 1, state, std::bit_width(graph.in_degrees[index]), 0};
+                       : RootLink{graph.parents[index], 1, state, get_bit_width(graph.in_degrees[index]), 0};
   }
   follow_acyclic_paths(context, links);
 
   distances_.resize(links.size());
   members_.reserve(std::ranges::count_if(links, &RootLink::distance));
   for (LocalIndex index{}; index < links.size(); ++index) {
-    if (links[index].distance != 0) members_.push_back(pack_pair(links[index].root, index));
+    if (links[index].distance != 0) members_.push_back({links[index].root, index});
     distances_[index] = links[index].distance;
-    height_ = std::max(height_, links[index].distance);
+    height_ = std::max<SearchDepth>(height_, links[index].distance);
   }
   links = {};
   sort_keys(members_);
@@ -110,8 +111,8 @@ void ForestShortcut::subscribe_to_roots(const RefineContext& context) {
   Buffer<std::uint64_t> subscriptions;
   for (std::size_t offset = 0;;) {
     for (std::size_t count = 0; offset < end && count < context.options.batch_record_count; ++offset) {
-      if (offset != 0 && get_high(members_[offset]) == get_high(members_[offset - 1])) continue;
-      const StateLocation root = shard.placement.locate_state(get_high(members_[offset]));
+      if (offset != 0 && members_[offset].get_high() == members_[offset - 1].get_high()) continue;
+      const StateLocation root = shard.placement.locate_state(members_[offset].get_high());
       outbox[root.rank].push_back(root.index);
       ++count;
     }
@@ -119,7 +120,7 @@ void ForestShortcut::subscribe_to_roots(const RefineContext& context) {
         exchange_records(shard.communicator, outbox, {.summary = {offset < end ? 1U : 0U, height_}});
     for (Rank rank = 0; rank < shard.rank_count; ++rank) {
       for (const LocalIndex root : delivery.messages[rank]) subscriptions.push_back(pack_pair(root, rank));
-      height_ = std::max(height_, delivery.summaries[rank][1]);
+      height_ = std::max(height_, to_id(delivery.summaries[rank][1]));
     }
     if (sum_summaries(delivery.summaries, 0) == 0) break;
   }
@@ -138,11 +139,11 @@ std::span<const Rank> ForestShortcut::get_subscribers(LocalIndex index) const {
 }
 
 // All ranks visit a tree in the same step, or none does.
-void ForestShortcut::visit_descendants(StateId state, std::uint32_t depth) {
+void ForestShortcut::visit_descendants(StateId state, SearchDepth depth) {
   if (!search_.allows_depth(std::uint64_t{depth} + height_)) return;
-  for (const std::uint64_t* member = std::ranges::lower_bound(members_, pack_pair(state, 0));
-       member != members_.end() && get_high(*member) == state; ++member)
-    search_.lower_depth(LocalIndex(get_low(*member)), depth + distances_[get_low(*member)]);
+  for (const TreeMember* member = std::ranges::lower_bound(members_, TreeMember(state, LocalIndex{}));
+       member != members_.end() && member->get_high() == state; ++member)
+    search_.lower_depth(member->get_low(), depth + distances_[member->get_low()]);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

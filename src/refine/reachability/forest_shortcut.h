@@ -1,8 +1,9 @@
 #pragma once
 
+#include "base/sort.h"
 #include "refine/search/depth_search.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Both arrays are by LocalIndex.
 struct ParentGraph {
@@ -24,18 +25,20 @@ class ForestShortcut final : public Shortcut {
   ForestShortcut(const RefineContext& context, DepthSearch& search, const ParentGraph& graph);
 
   std::span<const Rank> get_subscribers(LocalIndex index) const override;
-  void visit_descendants(StateId state, std::uint32_t depth) override;
+  void visit_descendants(StateId state, SearchDepth depth) override;
 
  private:
+  using TreeMember = SortKey<StateId, LocalIndex>;  ///< A root, and a state of its tree.
+
   void subscribe_to_roots(const RefineContext& context);
 
   DepthSearch& search_;
-  Buffer<std::uint64_t> members_;    ///< Ascending pairs (root, LocalIndex).
-  Buffer<std::uint32_t> distances_;  ///< From the root, by LocalIndex.
-  std::uint32_t height_ = 0;         ///< The greatest distance on any rank.
+  Buffer<TreeMember> members_;     ///< Ascending.
+  Buffer<SearchDepth> distances_;  ///< From the root, by LocalIndex.
+  SearchDepth height_ = 0;         ///< The greatest distance on any rank.
   Bitmap is_root_;
   Buffer<LocalIndex> roots_;  ///< Of this rank, ascending, and once for each subscriber.
   Buffer<Rank> subscribers_;  ///< For each element of `roots_`, a rank with states of its tree.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

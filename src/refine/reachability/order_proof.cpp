@@ -4,7 +4,7 @@
 #include "refine/recent_states.h"
 #include "refine/search/parents.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The first batch is small, because a scrambled numbering fails in it.
@@ -49,7 +49,7 @@ StateId find_first_unproved_state(const RefineContext& context) {
     }
     StateId first_unproved = kNoState;
     for (const Chunk& chunk : batch.owned_chunks) {
-      for (StateId row = 0; row < chunk.state_count && first_unproved == kNoState; ++row) {
+      for (RowOffset row = 0; row < chunk.state_count && first_unproved == kNoState; ++row) {
         if (!is_proved.test_bit(chunk.first_index.add_offset(row))) first_unproved = chunk.first_state + row;
       }
     }
@@ -62,4 +62,4 @@ StateId find_first_unproved_state(const RefineContext& context) {
   return shard.shape.state_count;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

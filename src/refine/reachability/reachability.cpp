@@ -4,12 +4,12 @@
 #include "refine/reachability/shortcut_schedule.h"
 #include "shard/shard_io.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Returns the depths of the start and of the states below `end_state`, whose order proves them reachable.
-Buffer<std::uint32_t> list_proved_depths(const Shard& shard, StateId end_state) {
-  Buffer<std::uint32_t> depths(shard.local_state_count, kUnvisitedDepth);
+Buffer<SearchDepth> list_proved_depths(const Shard& shard, StateId end_state) {
+  Buffer<SearchDepth> depths(shard.local_state_count, kUnvisitedDepth);
   for (LocalIndex index{}; index < depths.size() && shard.get_state(index) < end_state; ++index) {
     const StateId state = shard.get_state(index);
     depths[index] = state < shard.shape.start_state ? state + 1 : state;
@@ -20,11 +20,11 @@ Buffer<std::uint32_t> list_proved_depths(const Shard& shard, StateId end_state) 
 }
 
 /// Returns nothing if the order of the states proves all of them reachable.
-std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, Phase committed_phase) {
+std::optional<Buffer<SearchDepth>> find_depths(const RefineContext& context, Phase committed_phase) {
   const Shard& shard = context.shard;
   const bool is_finished = committed_phase > Phase::kReachability;
   Dataset& stored_depths = context.checkpoint.quotient.search_depths;
-  std::optional<Buffer<std::uint32_t>> depths = load_saved_column<std::uint32_t>(shard, stored_depths);
+  std::optional<Buffer<SearchDepth>> depths = load_saved_column<SearchDepth>(shard, stored_depths);
   if (!depths && !is_finished) {
     const StateId end_state = find_first_unproved_state(context);
     if (end_state != shard.shape.state_count) depths = list_proved_depths(shard, end_state);
@@ -39,7 +39,7 @@ std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, P
                        shard.memory.get_spare_bytes(context.input.get_memory_bytes() +
                                                     kSearchBytesPerState * shard.local_state_count));
     search_with_shortcuts(context, search);
-    stored_depths = write_column<std::uint32_t>(shard, *depths, Retention::kScratch);
+    stored_depths = write_column<SearchDepth>(shard, *depths, Retention::kScratch);
   }
   return depths;
 }
@@ -54,7 +54,7 @@ Bitmap find_reachable_states(const RefineContext& context) {
     progress.phase = Phase::kReachability;
     context.report_phase(Phase::kReachability);
   }
-  const std::optional<Buffer<std::uint32_t>> depths = find_depths(context, committed_phase);
+  const std::optional<Buffer<SearchDepth>> depths = find_depths(context, committed_phase);
   if (!is_finished) {
     progress.phase = Phase::kRounds;
     context.commit_checkpoint();
@@ -66,4 +66,4 @@ Bitmap find_reachable_states(const RefineContext& context) {
   return is_reachable;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,10 +1,10 @@
 #include "refine/reachability/shortcut_schedule.h"
 
 #include "refine/index/row_sample.h"
-#include "refine/reachability/cluster_shortcut.h"
 #include "refine/reachability/forest_shortcut.h"
+#include "refine/reachability/group_shortcut.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The steps over which the rate of the search is measured.
@@ -18,9 +18,9 @@ constexpr std::uint64_t kMinShortcutCost = 24;
 constexpr std::uint64_t kCostPerInitialStep = 8;
 /// A forest has failed if it leaves more than this fraction unvisited.
 constexpr double kMaxUnvisitedFraction = 0.75;
-/// The first clusters serve for about as many steps as new shortcuts would cost, and the next ones
+/// The first groups serve for about as many steps as new shortcuts would cost, and the next ones
 /// kBackoffFactor times longer.
-constexpr std::uint64_t kFirstClusterStepCount = 256;
+constexpr std::uint64_t kFirstGroupStepCount = 256;
 constexpr std::uint64_t kBackoffFactor = 32;
 
 /// Collective. The cost of the rows in a shortcut, as a multiple of that of a rule set's.
@@ -43,12 +43,12 @@ class ShortcutSchedule {
       return;
     const bool is_compressible = row_cost_ == 1;
     graph_ = build_parent_graph(context_, search_.get_edges(), is_compressible);
-    for (std::uint64_t step_count = kFirstClusterStepCount; search_with_forests(is_compressible ? 2 : 1);
-         step_count = std::min<std::uint64_t>(step_count * kBackoffFactor, kNoState)) {
-      ClusterShortcut clusters(context_, search_);
-      if (!run_steps_until_slow(step_count, &clusters)) return;
-      while (is_true_on_any_rank(shard_.communicator, clusters.has_queued_replicas())) {
-        if (!search_.run_steps(kRateInterval, &clusters)) return;
+    for (std::uint64_t step_count = kFirstGroupStepCount; search_with_forests(is_compressible ? 2 : 1);
+         step_count = std::min<std::uint64_t>(step_count * kBackoffFactor, UINT32_MAX)) {
+      StateGroupShortcut groups(context_, search_);
+      if (!run_steps_until_slow(step_count, &groups)) return;
+      while (is_true_on_any_rank(shard_.communicator, groups.has_queued_replicas())) {
+        if (!search_.run_steps(kRateInterval, &groups)) return;
       }
     }
   }
@@ -58,7 +58,7 @@ class ShortcutSchedule {
   /// has entered those.
   bool search_with_forests(unsigned min_forest_count) {
     for (unsigned forest_count = 1;; ++forest_count) {
-      const StateId old_count = search_.get_unvisited_count();
+      const StateCount old_count = search_.get_unvisited_count();
       ForestShortcut forest(context_, search_, *graph_);
       if (!run_steps_until_slow(kRateInterval, &forest)) return false;
       if (forest_count >= min_forest_count &&
@@ -84,9 +84,9 @@ class ShortcutSchedule {
       return search_.run_steps(shortcut == nullptr ? 2 : 5, shortcut);
     double last_rate = 0;
     for (std::uint64_t extra_count = 0;; step_count = kRateInterval) {
-      const StateId old_count = search_.get_unvisited_count();
+      const StateCount old_count = search_.get_unvisited_count();
       if (!search_.run_steps(step_count, shortcut)) return false;
-      const StateId count = search_.get_unvisited_count();
+      const StateCount count = search_.get_unvisited_count();
       const double rate = (old_count - count) / static_cast<double>(step_count);
       if (shortcut != nullptr && rate > kMinRateGrowth * std::exchange(last_rate, rate)) continue;
       const std::uint64_t cost = estimate_shortcut_cost();
@@ -108,4 +108,4 @@ void search_with_shortcuts(const RefineContext& context, DepthSearch& search) {
   ShortcutSchedule(context, search).finish_search();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

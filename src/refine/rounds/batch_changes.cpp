@@ -4,7 +4,7 @@
 
 #include "refine/hash_coefficients.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Fingerprints and hash rounds use the lower indexes of draw_hash_coefficient.
@@ -79,7 +79,7 @@ Buffer<BatchChange> make_exact_changes(const RankPartition& partition, const Hot
   for (const Buffer<ChildChange>& page : changes) {
     for (const ChildChange change : page) {
       const BlockId block = partition.get_members()[partition.get_position(change.state)].block;
-      exact_changes.push_back({change.state, {block, 0}, 0});
+      exact_changes.push_back({change.state, {narrow_cast(block), 0}, 0});
     }
   }
   set_in_degrees(hot_states, exact_changes);
@@ -97,4 +97,4 @@ Buffer<BatchChange> make_sent_changes(const HotStates& hot_states, Buffer<BatchC
   return changes;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -7,7 +7,7 @@
 #include "refine/rounds/hot_states.h"
 #include "refine/rounds/round_scope.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Tells all ranks about the amplifying states (HotStates::is_amplifying) of one rank that send one value.
 struct HotValue {
@@ -60,4 +60,4 @@ std::uint64_t sum_propagation_costs(std::span<const BatchChange> changes);
 /// Clears the in-degrees that no receiver needs.
 Buffer<BatchChange> make_sent_changes(const HotStates& hot_states, Buffer<BatchChange> changes);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,9 +1,9 @@
 #include "refine/rounds/batch_keys.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 StepKeys BatchKeys::route_keys(const RoundKeys& keys) {
-  Step& step = steps_.emplace_back(Step{{}, static_cast<std::uint32_t>(routes_.size()), keys.key_count});
+  Step& step = steps_.emplace_back(Step{{}, narrow_cast(routes_.size()), keys.key_count});
   step.states.reserve(keys.touched_count);
   std::uint32_t page_start = 0;
   for (std::size_t page = 0; page < keys.key_pages.size(); page_start += keys.key_pages[page++].size()) {
@@ -61,4 +61,4 @@ PendingMessages BatchKeys::apply_assignments(const Outbox<Assignment>& assignmen
   return pending;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

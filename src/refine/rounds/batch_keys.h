@@ -3,7 +3,7 @@
 
 #include "refine/rounds/batch_owner.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 class BatchKeys {
  public:
@@ -40,4 +40,4 @@ class BatchKeys {
   std::vector<Step> steps_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

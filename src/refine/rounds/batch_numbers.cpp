@@ -1,6 +1,6 @@
 #include "refine/rounds/batch_numbers.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 BatchNumbers::BatchNumbers(BlockId first_block, std::size_t step_count,
                            const Outbox<StepNumbering>& numberings)
@@ -52,4 +52,4 @@ std::size_t BatchNumbers::find_step(Rank owner, BlockId block, std::size_t min_s
   return min_step;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

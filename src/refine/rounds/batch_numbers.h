@@ -2,7 +2,7 @@
 
 #include "refine/rounds/batch_owner.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Maps the provisional numbers of all owners in a round batch to final ones, which ascend by step, and then
 /// by owner.
@@ -34,4 +34,4 @@ class BatchNumbers {
   Buffer<StateId> new_block_counts_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

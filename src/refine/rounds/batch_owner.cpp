@@ -2,7 +2,7 @@
 
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 BlockId get_listed_block(Assignment assignment) {
@@ -50,21 +50,21 @@ void BatchOwner::for_each_holder(const Node& node, auto visit) const {
 
 bool BatchOwner::split_blocks(StepKeys keys, const StepValues& values) {
   Outbox<Key> messages = find_nodes(std::move(keys));
-  const Buffer<std::uint64_t> touched_nodes = order_nodes(messages);
+  const Buffer<OrderedNode> touched_nodes = order_nodes(messages);
   const Buffer<std::uint8_t> vetoed_counts = count_vetoed_subblocks(messages, touched_nodes.size(), values);
   const KeyGroups groups = scope_.grouper.group_keys(std::move(messages));
 
   // The subblocks inherit the block of their node before its remainder may get a new one.
-  const std::uint32_t first_node = nodes_.size();
+  const std::uint32_t first_node = narrow_cast(nodes_.size());
   for (const Subblock subblock : groups.subblocks) {
-    const Node& parent = nodes_[get_low(touched_nodes[subblock.order])];
+    const Node& parent = nodes_[touched_nodes[subblock.order].get_low()];
     nodes_.push_back({parent.order, parent.block, subblock.weighted_size, kNoLink, kNoLink});
   }
   numbering_ = {numbering_.heavy_block_size};
   Buffer<NumberingDecision> decisions(touched_nodes.size());
   bool has_conflict = false;
   for (std::size_t index = 0; index < decisions.size(); ++index) {
-    const std::uint32_t node = get_low(touched_nodes[index]);
+    const std::uint32_t node = touched_nodes[index].get_low();
     number_node(node, groups.tallies[index], decisions[index]);
     has_conflict |= vetoed_counts[index] + (nodes_[node].weighted_size == 0 ? 0 : 1) > 1;
   }
@@ -106,21 +106,21 @@ Outbox<Key> BatchOwner::find_nodes(StepKeys keys) {
 
 /// Returns the nodes of `keys` as ascending (order, node) pairs, and sets Key::order to the index of the
 /// pair. The nodes of one old block are created in the same sequence on any number of ranks.
-Buffer<std::uint64_t> BatchOwner::order_nodes(Outbox<Key>& keys) {
-  Buffer<std::uint64_t> pairs;
+Buffer<BatchOwner::OrderedNode> BatchOwner::order_nodes(Outbox<Key>& keys) {
+  Buffer<OrderedNode> pairs;
   for (const Buffer<Key>& message : keys) {
     for (const Key& key : message) {
       Node& node = nodes_[key.order];
-      if (std::exchange(node.step_order, 0) == kNoLink) pairs.push_back(pack_pair(node.order, key.order));
+      if (std::exchange(node.step_order, 0) == kNoLink) pairs.push_back({node.order, narrow_cast(key.order)});
     }
   }
   sort_keys(pairs);
   for (std::uint32_t index = 0; index < pairs.size(); ++index)
-    nodes_[get_low(pairs[index])].step_order = index;
+    nodes_[pairs[index].get_low()].step_order = index;
   for (Buffer<Key>& message : keys) {
     for (Key& key : message) key.order = nodes_[key.order].step_order;
   }
-  for (const std::uint64_t pair : pairs) nodes_[get_low(pair)].step_order = kNoLink;
+  for (const OrderedNode pair : pairs) nodes_[pair.get_low()].step_order = kNoLink;
   return pairs;
 }
 
@@ -165,7 +165,7 @@ Outbox<BlockMemberCount> BatchOwner::announce_blocks(absl::FunctionRef<BlockId(B
       continue;
     }
     const BlockId block = resolve_block(node.block);
-    StateId size = node.weighted_size;
+    StateCount size = node.weighted_size;
     for_each_holder(node, [&](Rank holder) {
       block_table.announce_members(block, holder, std::exchange(size, 0), outbox);
     });
@@ -173,4 +173,4 @@ Outbox<BlockMemberCount> BatchOwner::announce_blocks(absl::FunctionRef<BlockId(B
   return outbox;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

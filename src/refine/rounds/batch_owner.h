@@ -4,9 +4,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/sort.h"
 #include "refine/rounds/batch_changes.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The keys of one step, by rank.
 struct StepKeys {
@@ -25,9 +26,9 @@ struct StepRemainderMove {
 /// The counts of one owner in one step. See Numbering.
 struct StepNumbering {
   std::uint32_t step;
-  StateId split_block_count;
-  StateId new_block_count;
-  StateId renumbered_size;
+  PackedId split_block_count;
+  PackedId new_block_count;
+  PackedId renumbered_size;
 };
 
 /// The answers of an owner, by rank and ascending by step. New blocks have *provisional* numbers, which count
@@ -60,24 +61,25 @@ class BatchOwner {
   Outbox<BlockMemberCount> announce_blocks(absl::FunctionRef<BlockId(BlockId)> resolve_block);
 
  private:
-  static constexpr std::uint32_t kNoLink = kNoState;
+  static constexpr std::uint32_t kNoLink = UINT32_MAX;
 
   /// The members of an old block that have sent the same keys so far. Unless it is empty, it is a block of
   /// the current round. Its touched members leave for new nodes, even those that retain the number.
   struct Node {
-    std::uint32_t order;  ///< Of the old block.
-    BlockId block;        ///< Old or provisional. kNoBlock for a leaf, which no block table lists.
-    StateId weighted_size;
+    BlockSortKey order;  ///< Of the old block.
+    BlockId block;       ///< Old or provisional. kNoBlock for a leaf, which no block table lists.
+    StateCount weighted_size;
     std::uint32_t last_holder;  ///< In `holders_`. kNoLink if the members have sent no key.
     std::uint32_t step_order;   ///< Within a step, its index among the touched nodes. Otherwise kNoLink.
   };
+  using OrderedNode = SortKey<BlockSortKey, std::uint32_t>;
   struct HolderLink {
     Rank rank;
     std::uint32_t previous;
   };
 
   Outbox<Key> find_nodes(StepKeys keys);
-  Buffer<std::uint64_t> order_nodes(Outbox<Key>& keys);
+  Buffer<OrderedNode> order_nodes(Outbox<Key>& keys);
   void number_node(std::uint32_t node_index, const Tally& tally, NumberingDecision& decision);
   void record_keys(const KeyGroups& groups, std::span<const Assignment> assignments,
                    std::uint32_t first_node);
@@ -85,7 +87,7 @@ class BatchOwner {
 
   const RoundScope& scope_;
   Buffer<Node> nodes_;
-  absl::flat_hash_map<std::uint32_t, std::uint32_t> root_nodes_;  ///< By the order of an old block.
+  absl::flat_hash_map<BlockSortKey, std::uint32_t> root_nodes_;  ///< By the order of an old block.
   Buffer<HolderLink> holders_;
   std::vector<Buffer<std::uint32_t>> key_nodes_;  ///< By source, the node that each of its keys led to.
   std::uint32_t step_ = 0;
@@ -95,4 +97,4 @@ class BatchOwner {
   BatchReplies replies_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,7 +1,7 @@
 // journal/round-batches.md has the measurements behind the constants.
 #include "refine/rounds/batch_policy.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 // Limits, as divisors of the state count:
@@ -37,7 +37,9 @@ std::uint64_t get_limit(std::uint64_t state_count, std::uint64_t divisor) {
 /// Returns the propagation cost that takes as long as an empty exchange, on a cluster with 5 million states a
 /// machine. Both the count of the ranks and the time of an exchange grow with the state count.
 std::uint64_t estimate_exchange_cost(std::uint64_t state_count) {
-  return (state_count * state_count >> 33) + 4 * kMinLimit;
+  constexpr Uint128 kMaxCost = 1U << 31;
+  return static_cast<std::uint64_t>(std::min(Uint128{state_count} * state_count >> 33, kMaxCost)) +
+         4 * kMinLimit;
 }
 
 /// A touch costs about 4, so a wider round takes longer than the two exchanges that a batch saves, and a
@@ -64,7 +66,7 @@ bool is_batch_due(const RefineContext& context) {
 }
 
 void schedule_after_round(Checkpoint& checkpoint, const RoundTotals& totals) {
-  const StateId state_count = checkpoint.input.shape.state_count;
+  const StateNumber state_count = checkpoint.input.shape.state_count;
   const bool is_wide = totals.renumbered_size > get_limit(state_count, kRenumberedDivisor) ||
                        totals.touched_count > get_max_start_touched_count(state_count);
   const bool is_tiny = fits_tree_round(totals) && totals.touched_count <= state_count / kTreeTouchedDivisor;
@@ -72,7 +74,7 @@ void schedule_after_round(Checkpoint& checkpoint, const RoundTotals& totals) {
 }
 
 void schedule_after_batch(Checkpoint& checkpoint, std::uint32_t round_count, std::uint64_t propagation_cost,
-                          StateId hot_state_count) {
+                          StateCount hot_state_count) {
   const std::uint64_t exchange_cost = estimate_exchange_cost(checkpoint.input.shape.state_count);
   std::uint64_t& cost_until_election = checkpoint.batch_schedule.cost_until_election;
   if (cost_until_election == 0) cost_until_election = kElectionCostFactor * hot_state_count;
@@ -80,15 +82,15 @@ void schedule_after_batch(Checkpoint& checkpoint, std::uint32_t round_count, std
 
   // Speculation makes a change about 1.5 times as expensive. A batch of one round saves no exchange, but the
   // chance that the next one is longer is worth an eighth of one.
-  const bool has_paid =
+  const bool is_profitable =
       round_count >= kLongBatchRoundCount ||
       (round_count > 0 && 2 * exchange_cost * (round_count - 1) + exchange_cost / 8 > propagation_cost / 2);
   std::uint32_t& backoff_round_count = checkpoint.batch_schedule.backoff_round_count;
-  backoff_round_count = has_paid ? 0 : std::clamp(2 * backoff_round_count, 1U, kMaxBackoffRoundCount);
+  backoff_round_count = is_profitable ? 0 : std::clamp(2 * backoff_round_count, 1U, kMaxBackoffRoundCount);
   postpone_batch(checkpoint, backoff_round_count);
 }
 
-StepVerdict BatchBudget::judge_share(const StepCounts& counts) const {
+StepVerdict BatchBudget::evaluate_share(const StepCounts& counts) const {
   if (counts.touched_count > get_limit(state_count_, kStepTouchedDivisor) ||
       counts.heavy_count > get_limit(state_count_, kStepHeavyDivisor))
     return StepVerdict::kDiscard;
@@ -106,13 +108,13 @@ void BatchBudget::add_changes(std::uint64_t cost) {
   plain_cost_ += min_cost_;
 }
 
-StepVerdict BatchBudget::judge_step(const StepCounts& counts) const {
+StepVerdict BatchBudget::evaluate_step(const StepCounts& counts) const {
   const std::uint64_t plain_cost = plain_cost_ + min_cost_;
   const std::uint64_t max_wasted_cost = std::min((plain_cost + estimate_exchange_cost(state_count_)) / 4,
                                                  get_limit(state_count_, kWastedCostDivisor));
   const bool is_affordable =
       totals_.propagation_cost + counts.propagation_cost <= plain_cost + max_wasted_cost;
-  return std::max(judge_share(counts), is_affordable ? StepVerdict::kContinue : StepVerdict::kFinish);
+  return std::max(evaluate_share(counts), is_affordable ? StepVerdict::kContinue : StepVerdict::kFinish);
 }
 
 void BatchBudget::add_step(const StepCounts& counts) {
@@ -120,4 +122,4 @@ void BatchBudget::add_step(const StepCounts& counts) {
   totals_.heavy_count += counts.heavy_count;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -4,7 +4,7 @@
 
 #include "refine/rounds/round_plan.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A longer batch would save under 6% of the exchanges, and delay the checkpoints.
 inline constexpr std::uint32_t kMaxBatchRoundCount = 32;
@@ -25,19 +25,21 @@ void schedule_after_round(Checkpoint& checkpoint, const RoundTotals& totals);
 /// rounds, which is 0 if its first step was discarded. `propagation_cost` is that of all its steps.
 /// `hot_state_count` decides when the next election is due.
 void schedule_after_batch(Checkpoint& checkpoint, std::uint32_t round_count, std::uint64_t propagation_cost,
-                          StateId hot_state_count);
+                          StateCount hot_state_count);
 
 /// The cost of propagating a change of a state: 1 for sending it, and 1 for every 16 transitions into it.
 constexpr std::uint32_t get_propagation_cost(std::uint32_t in_degree) { return 1 + in_degree / 16; }
 
 /// The cost of sending one record to all ranks, of which there is about one for every 2^21 states.
-constexpr std::uint32_t estimate_broadcast_cost(StateId state_count) { return 1 + (state_count >> 23); }
+constexpr std::uint32_t estimate_broadcast_cost(StateCount state_count) {
+  return narrow_cast(1 + (state_count >> 23));
+}
 
 /// No step may cost this much, so costs can saturate here.
 inline constexpr std::uint32_t kMaxPropagationCost = (1U << 27) - 1;
 
 constexpr std::uint32_t saturate_cost(std::uint64_t cost) {
-  return std::min<std::uint64_t>(cost, kMaxPropagationCost);
+  return std::min(saturate_to_32_bits(cost), kMaxPropagationCost);
 }
 
 /// Sums over the touched states of one step of a batch.
@@ -56,16 +58,16 @@ enum class StepVerdict {
 /// The limits of one batch.
 class BatchBudget {
  public:
-  explicit BatchBudget(StateId state_count) : state_count_(state_count) {}
+  explicit BatchBudget(StateCount state_count) : state_count_(state_count) {}
 
-  /// Judges the `counts` of one rank, before add_changes. The whole step gets no milder verdict.
-  StepVerdict judge_share(const StepCounts& counts) const;
+  /// Evaluates the `counts` of one rank, before add_changes. The whole step gets no milder verdict.
+  StepVerdict evaluate_share(const StepCounts& counts) const;
 
   /// Charges the propagation `cost` of the changes that have started the next step.
   void add_changes(std::uint64_t cost);
 
   /// Follows add_changes. Larger `counts` never get a milder verdict.
-  StepVerdict judge_step(const StepCounts& counts) const;
+  StepVerdict evaluate_step(const StepCounts& counts) const;
 
   void add_step(const StepCounts& counts);
 
@@ -80,4 +82,4 @@ class BatchBudget {
   std::uint64_t plain_cost_ = 0;  ///< The sum of `min_cost_` over the steps.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

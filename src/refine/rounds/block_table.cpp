@@ -1,8 +1,8 @@
 #include "refine/rounds/block_table.h"
 
-#include "refine/sort.h"
+#include "base/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// With fewer ranks, notifying all of them costs less than keeping lists.
@@ -13,7 +13,7 @@ constexpr Rank kMinListedRankCount = 5;
 BlockTable::BlockTable(const Shard& shard, const BlockLayout& layout)
     : layout_(layout),
       rank_(shard.rank),
-      rank_bits_(shard.rank_count < kMinListedRankCount ? 0 : std::bit_width(shard.rank_count - 1)),
+      rank_bits_(shard.rank_count < kMinListedRankCount ? 0 : get_bit_width(shard.rank_count - 1)),
       sizes_(layout.get_slot_count(shard.rank)),
       holder_offsets_(rank_bits_ == 0 ? 0 : sizes_.size()) {
   holder_lists_.push_back(shard.rank_count);
@@ -30,7 +30,7 @@ void BlockTable::add_blocks(std::span<const BlockMemberCount> member_counts) {
     const BlockId block = member_count->block;
     const std::size_t list_offset = holder_lists_.size();
     holder_lists_.push_back(std::numeric_limits<CompactRank>::max());
-    StateId size = 0;
+    StateCount size = 0;
     for (; member_count != member_counts.end() && member_count->block == block; ++member_count) {
       size += member_count->count_and_rank >> rank_bits_;
       const auto holder = static_cast<CompactRank>(member_count->count_and_rank & ((1U << rank_bits_) - 1));
@@ -41,25 +41,26 @@ void BlockTable::add_blocks(std::span<const BlockMemberCount> member_counts) {
     holder_lists_[list_offset] = holder_lists_.size() - list_offset - 1;
     const bool keeps_list = rank_bits_ != 0 && list_offset <= std::numeric_limits<std::uint32_t>::max();
     if (!keeps_list) holder_lists_.resize(list_offset);
-    if (rank_bits_ != 0) holder_offsets_[slot] = keeps_list ? list_offset : 0;
+    if (rank_bits_ != 0) holder_offsets_[slot] = keeps_list ? narrow_cast(list_offset) : 0;
   }
 }
 
 void BlockTable::add_unsorted_blocks(std::span<const Buffer<BlockMemberCount>> member_counts) {
   // The rotation moves the holder above the count, so that the keys sort by block, then holder.
   const auto rotation = static_cast<int>(rank_bits_);
-  Buffer<std::uint64_t> keys;
+  using CountKey = SortKey<BlockId, StateCount>;
+  Buffer<CountKey> keys;
   for (const Buffer<BlockMemberCount>& message : member_counts) {
     for (const BlockMemberCount& member_count : message) {
-      keys.push_back(pack_pair(member_count.block, std::rotr(member_count.count_and_rank, rotation)));
+      keys.push_back({member_count.block, std::rotr(StateCount{member_count.count_and_rank}, rotation)});
     }
   }
   sort_keys(keys);
   Buffer<BlockMemberCount> sorted(keys.size());
-  std::ranges::transform(keys, sorted.begin(), [&](std::uint64_t key) {
-    return BlockMemberCount{BlockId(get_high(key)), std::rotl(get_low(key), rotation)};
+  std::ranges::transform(keys, sorted.begin(), [&](CountKey key) {
+    return BlockMemberCount{key.get_high(), std::rotl(key.get_low(), rotation)};
   });
   add_blocks(sorted);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

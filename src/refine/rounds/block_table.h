@@ -3,12 +3,12 @@
 #include "refine/block_layout.h"
 #include "refine/index/subscriptions.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Tells the owner of a new block that one rank holds some of its members.
 struct BlockMemberCount {
   BlockId block;
-  std::uint32_t count_and_rank;  ///< Packed by BlockTable::announce_members.
+  PackedId count_and_rank;  ///< Packed by BlockTable::announce_members.
 };
 
 /// What a rank knows about the blocks that it owns: their weighted sizes, and which ranks hold their members.
@@ -19,7 +19,7 @@ class BlockTable {
 
   StateId& get_size(BlockId block) { return sizes_[layout_.locate_block(block).index]; }
   /// Returns the index of the block `order` in get_sizes, if this rank owns it.
-  LocalIndex get_slot(std::uint32_t order) const { return layout_.get_slot(order, rank_); }
+  LocalIndex get_slot(BlockSortKey order) const { return layout_.get_slot(order, rank_); }
   std::span<const StateId> get_sizes() const { return sizes_; }
   std::span<StateId> get_sizes() { return sizes_; }
 
@@ -28,9 +28,10 @@ class BlockTable {
   std::span<const CompactRank> get_holders(BlockId block) const;
 
   /// Appends to the message for the owner of `block` that `holder` has members of weighted size `count`.
-  void announce_members(BlockId block, Rank holder, StateId count, Outbox<BlockMemberCount>& outbox) const {
+  void announce_members(BlockId block, Rank holder, StateCount count,
+                        Outbox<BlockMemberCount>& outbox) const {
     Buffer<BlockMemberCount>& member_counts = outbox[layout_.locate_block(block).rank];
-    const StateId max_count = kNoState >> rank_bits_;
+    const StateCount max_count = kNoState >> rank_bits_;
     if (rank_bits_ == 0 && !member_counts.empty() && member_counts.back().block == block) {
       member_counts.back().count_and_rank += count;
       return;
@@ -57,4 +58,4 @@ class BlockTable {
   Buffer<CompactRank> holder_lists_;  ///< Each list is its length, then its ranks. The first has all ranks.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,22 +2,22 @@
 // the index of an earlier one, counted from 1, or 0 for the next one.
 #include "refine/rounds/dictionary_codec.h"
 
+#include "base/sort.h"
 #include "refine/rounds/sections.h"
-#include "refine/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr unsigned kMaxTableBits = 13;
 
 struct CodedKey {
-  std::uint32_t order;
-  StateId weighted_size;
+  PackedId order;
+  PackedId weighted_size;
   std::uint32_t entry;
 };
 
 struct CodedChange {
-  StateId state;
+  PackedId state;
   std::uint32_t in_degree;
   std::uint32_t entry;
 };
@@ -25,7 +25,7 @@ struct CodedChange {
 /// `make_coded(record, entry)` returns the form of `record` without the field `member`.
 template <typename Record, typename Fingerprint>
 Bytes encode_fingerprints(const Buffer<Record>& records, Fingerprint Record::*member, auto make_coded) {
-  const unsigned table_bits = std::min<unsigned>(std::bit_width(records.size()) + 1, kMaxTableBits);
+  const unsigned table_bits = std::min<unsigned>(get_bit_width(records.size()) + 1, kMaxTableBits);
   Buffer<std::uint32_t> table(std::size_t{1} << table_bits, 0);
   Buffer<Fingerprint> dictionary(records.size() + 1);
   dictionary[0] = {};
@@ -97,4 +97,4 @@ void decode_with_dictionary(ByteSpan encoded, Buffer<BatchChange>& changes) {
       });
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

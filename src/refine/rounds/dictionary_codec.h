@@ -5,7 +5,7 @@
 #include "refine/rounds/key_combiner.h"
 #include "refine/rounds/state_changes.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 Bytes encode_with_dictionary(const Buffer<Key>& keys);
 Bytes encode_with_dictionary(const Buffer<BatchChange>& changes);
@@ -14,4 +14,4 @@ Bytes encode_with_dictionary(const Buffer<BatchChange>& changes);
 void decode_with_dictionary(ByteSpan encoded, Buffer<Key>& keys);
 void decode_with_dictionary(ByteSpan encoded, Buffer<BatchChange>& changes);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

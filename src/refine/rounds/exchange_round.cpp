@@ -4,7 +4,7 @@
 #include "refine/rounds/mixed_exchange.h"
 #include "refine/rounds/owner_numbering.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 enum KeyCounter { kKeyCount, kHeavyKeyCount, kTouchedCount };
@@ -49,8 +49,8 @@ class ExchangeRound {
   /// The ranks must agree on the routing before they send, so the plan predicts it. A rank that would
   /// overload an owner or an exchange withholds its keys, and all send again.
   void send_keys(const RoundPlan& plan) {
-    const StateId heavy_key_count = count_heavy_keys(keys_, layout_, shard_.rank_count);
-    const auto choose_routing = [&](StateId max_key_count, StateId max_heavy_key_count) {
+    const LocalCount heavy_key_count = count_heavy_keys(keys_, layout_, shard_.rank_count);
+    const auto choose_routing = [&](LocalCount max_key_count, LocalCount max_heavy_key_count) {
       return KeyRouting{
           plan.spreads_heavy_keys || max_heavy_key_count > scope_.options.spread_key_count,
           std::min(max_key_count / (scope_.options.batch_record_count + 1) + 1, kMaxSliceCount)};
@@ -66,11 +66,13 @@ class ExchangeRound {
     totals.max_rank_key_count = 0;
     for (const Summary& summary :
          exchange_mixed_records(shard_, {keys_.key_count, heavy_key_count, keys_.touched_count}, messages)) {
-      totals.max_rank_key_count = std::max(totals.max_rank_key_count, summary[kKeyCount]);
+      totals.max_rank_key_count = std::max(totals.max_rank_key_count, narrow_cast(summary[kKeyCount]));
       totals.heavy_key_count += summary[kHeavyKeyCount];
-      totals.max_link_heavy_key_count = std::max(totals.max_link_heavy_key_count, summary[kHeavyKeyCount]);
+      totals.max_link_heavy_key_count =
+          std::max(totals.max_link_heavy_key_count, narrow_cast(summary[kHeavyKeyCount]));
       totals.touched_count += summary[kTouchedCount];
-      totals.max_rank_touched_count = std::max(totals.max_rank_touched_count, summary[kTouchedCount]);
+      totals.max_rank_touched_count =
+          std::max(totals.max_rank_touched_count, narrow_cast(summary[kTouchedCount]));
     }
     routing_ = choose_routing(totals.max_rank_key_count, totals.max_link_heavy_key_count);
     if (!plan.counts_keys_first && routing_ == predicted_routing) {
@@ -115,7 +117,7 @@ class ExchangeRound {
     // These flags fit the cache better than the assignments.
     Buffer<bool> is_announced(assignments.size());
     std::ranges::transform(assignments, is_announced.begin(), [](Assignment assignment) {
-      return select_value(can_split(assignment.size_class), assignment.child_index, 0U) != 0;
+      return select_value<StateId>(can_split(assignment.size_class), assignment.child_index, 0U) != 0;
     });
     Buffer<std::uint64_t> holders(groups.key_subblocks.size() + 1);
     std::uint64_t* end = holders.data();
@@ -132,7 +134,7 @@ class ExchangeRound {
       for (std::uint32_t subblock = 0; subblock < assignments.size(); ++subblock) add_holder(subblock, 0);
     }
     Outbox<BlockMemberCount>& outbox = result_.pending.member_counts.emplace_back(shard_.rank_count);
-    std::uint32_t previous_subblock = kNoState;
+    std::uint32_t previous_subblock = UINT32_MAX;
     for (const std::uint64_t pair : std::span(holders.data(), end)) {
       const std::uint32_t subblock = get_high(pair);
       const bool is_first = std::exchange(previous_subblock, subblock) != subblock;
@@ -187,4 +189,4 @@ RoundResult run_exchange_round(const RoundScope& scope, RoundKeys keys, const Ro
   return ExchangeRound(scope, std::move(keys)).split_blocks(plan, piggyback);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -4,10 +4,10 @@
 
 #include "refine/rounds/round_scope.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Sends `keys` to the owners of their blocks, and applies the assignments. Delivers `piggyback`.
 RoundResult run_exchange_round(const RoundScope& scope, RoundKeys keys, const RoundPlan& plan,
                                Piggyback& piggyback);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -3,11 +3,11 @@
 #include <array>
 #include <numeric>
 
+#include "base/sort.h"
 #include "refine/hash_coefficients.h"
-#include "refine/sort.h"
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::uint32_t kValueCoefficientCount = 3;
@@ -162,7 +162,7 @@ void Fingerprints::release_memory() {
     for (std::size_t position = 0; position < position_count_; ++position) {
       if (differences_[position] == 0) continue;
       differences_[marks_.size()] = differences_[position];
-      marks_.push_back(position);
+      marks_.push_back(narrow_cast(position));
     }
   }
   differences_.resize(marks_.size());
@@ -222,4 +222,4 @@ void Fingerprints::drain_all_positions(StateBatch& batch) {
   batch.flush_states(end);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

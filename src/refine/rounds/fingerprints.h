@@ -8,12 +8,13 @@
 #include "refine/rounds/splittable_states.h"
 #include "refine/rounds/state_changes.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The leading 96 bits of the fingerprint of one state.
 struct StateFingerprint {
   static StateFingerprint truncate_sum(Uint128 sum, std::size_t position) {
-    return {static_cast<std::uint64_t>(sum >> 64), static_cast<std::uint32_t>(sum >> 32), Position(position)};
+    return {static_cast<std::uint64_t>(sum >> 64), get_low_bits(static_cast<std::uint64_t>(sum >> 32)),
+            Position(position)};
   }
 
   std::uint64_t high;
@@ -93,4 +94,4 @@ class Fingerprints {
   Buffer<std::uint32_t> marks_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

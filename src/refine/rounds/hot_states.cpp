@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 using BestCandidates = absl::flat_hash_map<StateId, PivotCandidate>;
@@ -85,8 +85,8 @@ void HotStates::add_changes(std::span<const BatchChange> changes) {
            index < positions_.size() && positions_[index] < first_position + run.end; ++index)
         target_degrees_[index] = std::max(target_degrees_[index], pack_pair(step_, change.in_degree));
     });
-    first_position = first_position.add_offset(edges.get_position_count());
+    first_position = first_position.add_offset(narrow_cast(edges.get_position_count()));
   }
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -4,13 +4,13 @@
 
 #include "refine/rounds/rank_partition.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The hottest member of a block on one rank.
 struct PivotCandidate {
   BlockId block;
   std::uint32_t in_degree;
-  StateId state;
+  PackedId state;
 };
 
 /// The hot states of one rank.
@@ -25,7 +25,7 @@ class HotStates {
             std::span<const StateId> pivots);
 
   /// Of all ranks.
-  StateId get_total_count() const { return total_count_; }
+  StateCount get_total_count() const { return total_count_; }
   std::uint32_t get_in_degree(StateId state) const {
     return subscriptions_.get_in_degree(shard_.placement.locate_state(state).index);
   }
@@ -65,7 +65,7 @@ class HotStates {
   const Subscriptions& subscriptions_;
   const RankPartition& partition_;
   std::uint64_t min_in_degree_;
-  StateId total_count_;
+  StateCount total_count_;
   std::uint32_t step_ = 0;
   Bitmap is_hot_;               ///< By position.
   Buffer<Position> positions_;  ///< Ascending. The next two have an element for each.
@@ -74,4 +74,4 @@ class HotStates {
   Buffer<std::uint64_t> target_degrees_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,9 +1,9 @@
 // Whether a key is new is unpredictable, so the main loops of this file do not branch on it.
 #include "refine/rounds/key_combiner.h"
 
-#include "refine/sort.h"
+#include "base/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr unsigned kMinTableBits = 10;
@@ -22,7 +22,7 @@ std::uint32_t encode_entry(std::uint32_t hash, std::uint32_t key_index) {
 void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexes) {
   // A narrow round uses a prefix of the table, which stays in the cache.
   const unsigned table_bits = std::clamp<unsigned>(
-      std::bit_width(std::max(previous_key_count_, keys_.size())) + 1, kMinTableBits, kMaxTableBits);
+      get_bit_width(std::max(previous_key_count_, keys_.size())) + 1, kMinTableBits, kMaxTableBits);
   if (table_.size() >> table_bits == 0) table_.assign(std::size_t{1} << table_bits, 0);
   std::array<std::uint32_t, kMaxBatchSize> hashes;
   const auto get_entry = [&, table = table_.data()](std::size_t index) -> std::uint32_t& {
@@ -30,11 +30,11 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   };
 #pragma GCC unroll 4
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    hashes[index] = hash_to_slot(pack_pair(batch[index].fingerprint[0], batch[index].order), 32);
+    hashes[index] = hash_to_slot(fold_pair(batch[index].fingerprint[0], batch[index].order), 32);
     __builtin_prefetch(&get_entry(index));
   }
 
-  const std::uint32_t old_count = keys_.size();
+  const std::uint32_t old_count = narrow_cast(keys_.size());
   keys_.reserve(previous_key_count_ + kMaxBatchSize);
   keys_.resize(old_count + batch.size());
   Key* keys = keys_.data();
@@ -52,8 +52,8 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   for (std::size_t index = 0; index < batch.size(); ++index) {
     Key& key = keys[key_indexes[index]];
     const bool is_hit = key.has_same_subblock(batch[index]);
-    key.weighted_size += select_value(is_hit, batch[index].weighted_size, 0U);
-    misses[miss_count] = index;
+    key.weighted_size += select_value<StateCount>(is_hit, batch[index].weighted_size, 0U);
+    misses[miss_count] = narrow_cast(index);
     miss_count += static_cast<std::size_t>(!is_hit);
   }
 
@@ -79,4 +79,4 @@ Buffer<Key> KeyCombiner::take_keys() {
   return std::move(keys_);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

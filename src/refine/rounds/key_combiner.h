@@ -4,28 +4,36 @@
 
 #include "refine/blocks.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Some members of one block with one fingerprint. docs/algorithm.md bounds the probability of a collision.
 struct Key {
+  /// The bits of the last word of `fingerprint` that KeyGrouper can sort by.
+  static constexpr unsigned kMaxLastWordBits = 24;
   /// An unused bit of the last word of `fingerprint`, for is_linked.
   static constexpr std::uint32_t kLinkFlag = 1U << 31;
 
-  std::uint32_t order;  ///< BlockLayout::get_order of the block.
+  PackedId order;  ///< BlockLayout::get_order of the block.
   /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.
   std::array<std::uint32_t, 3> fingerprint;
-  StateId weighted_size;
+  PackedId weighted_size;
 
   bool is_heavy() const { return fingerprint[2] % 2 != 0; }
   /// Whether `order` is the index of an earlier key of the same round batch (batch_keys.h).
   bool is_linked() const { return (fingerprint[2] & kLinkFlag) != 0; }
   /// Compares the block and the fingerprint, without a branch.
   bool has_same_subblock(const Key& other) const {
-    std::array<std::uint64_t, 2> left{};
-    std::array<std::uint64_t, 2> right{};
-    std::memcpy(left.data(), this, sizeof left);
-    std::memcpy(right.data(), &other, sizeof right);
-    return ((left[0] ^ right[0]) | (left[1] ^ right[1])) == 0;
+    struct Words {
+      std::uint64_t first;
+      std::uint64_t second;
+    };
+    // The block and the fingerprint are adjacent. With 32-bit IDs, these 16 bytes are all of them.
+    Words left{};
+    Words right{};
+    std::memcpy(&left, this, sizeof left);
+    std::memcpy(&right, &other, sizeof right);
+    const std::uint32_t remaining_bits = kWordsPerId > 1 ? fingerprint[2] ^ other.fingerprint[2] : 0;
+    return ((left.first ^ right.first) | (left.second ^ right.second) | remaining_bits) == 0;
   }
 };
 
@@ -49,4 +57,4 @@ class KeyCombiner {
   std::size_t previous_key_count_ = 0;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

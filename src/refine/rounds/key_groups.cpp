@@ -2,10 +2,10 @@
 
 #include <numeric>
 
-#include "refine/sort.h"
+#include "base/sort.h"
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 struct IndexedKey {
@@ -18,7 +18,11 @@ std::size_t count_keys(std::span<const Buffer<Key>> messages) {
                                std::ranges::size);
 }
 
-std::uint64_t get_prefix(const Key& key) { return pack_pair(key.order, key.fingerprint[0]); }
+/// Ascends with the keys. With 64-bit IDs, it has the 40 bits of a block and only 24 of the fingerprint.
+std::uint64_t get_prefix(const Key& key) {
+  constexpr unsigned kBlockBits = get_bit_width(kMaxStateCount - 1);
+  return std::uint64_t{key.order} << (64 - kBlockBits) | key.fingerprint[0] >> (kBlockBits - 32);
+}
 
 /// Returns an interval that has the prefixes of most keys. The extremes would not do: the keys of a rank's
 /// own blocks are close together, and a few spread keys lie anywhere.
@@ -48,7 +52,12 @@ void sort_indexes(std::span<const IndexedKey> keys, std::uint64_t index_mask,
                   std::span<std::uint64_t> indexes) {
   const auto get_value = [&](std::uint64_t index) {
     const Key& key = keys[index & index_mask].key;
-    return Uint128{get_prefix(key)} << 64 | pack_pair(key.fingerprint[1], key.fingerprint[2]);
+    const std::uint64_t last_words = pack_pair(key.fingerprint[1], key.fingerprint[2]);
+    if (kWordsPerId == 1) return Uint128{get_prefix(key)} << 64 | last_words;
+
+    return (Uint128{key.order} << 64 | pack_pair(key.fingerprint[0], key.fingerprint[1]))
+               << Key::kMaxLastWordBits |
+           key.fingerprint[2];
   };
   std::vector<std::span<std::uint64_t>> ranges{indexes};
   while (!ranges.empty()) {
@@ -94,7 +103,7 @@ Buffer<std::uint32_t> partition_keys(std::span<const Buffer<Key>> messages, std:
     return {index};
   }
   const std::pair<std::uint64_t, std::uint64_t> bounds = sample_bounds(messages);
-  const unsigned shift = std::bit_width((bounds.second - bounds.first) / (2 * keys.size() / kKeysPerRange));
+  const unsigned shift = get_bit_width((bounds.second - bounds.first) / (2 * keys.size() / kKeysPerRange));
   const auto get_range = [=](const Key& key) {
     return (std::min(std::max(get_prefix(key), bounds.first), bounds.second) - bounds.first) >> shift;
   };
@@ -118,17 +127,18 @@ void append_subblocks(std::span<const IndexedKey> keys, KeyGroups& groups) {
   const std::uint64_t index_mask = std::bit_ceil(keys.size()) - 1;
   sort_indexes(keys, index_mask, indexes);
   const Key* previous = &keys[indexes[0] & index_mask].key;
-  std::uint32_t subblock = groups.subblocks.size();
+  std::uint32_t subblock = narrow_cast(groups.subblocks.size());
   groups.subblocks.resize(subblock + keys.size());
-  StateId size = 0;
+  StateCount size = 0;
   for (std::size_t item = 0; item < indexes.size(); ++item) {
     __builtin_prefetch(&keys[indexes[std::min(item + kPrefetchDistance, indexes.size() - 1)] & index_mask]);
     const auto& [key, index] = keys[indexes[item] & index_mask];
-    // Until the tallies exist, this list has the orders of the blocks.
-    if (key.is_heavy() && (groups.heavy_tallies.empty() || groups.heavy_tallies.back() != key.order))
-      groups.heavy_tallies.push_back(key.order);
     const bool is_same_subblock = key.has_same_subblock(*std::exchange(previous, &key));
     subblock += static_cast<std::uint32_t>(!is_same_subblock);
+    // Until the tallies exist, this list has the first subblock of each block.
+    if (key.is_heavy() &&
+        (groups.heavy_tallies.empty() || groups.subblocks[groups.heavy_tallies.back()].order != key.order))
+      groups.heavy_tallies.push_back(subblock);
     size = select_value(is_same_subblock, size, 0U) + key.weighted_size;
     groups.subblocks[subblock] = {key.order, size};
     groups.key_subblocks[index] = subblock;
@@ -164,7 +174,8 @@ void remove_whole_blocks(Buffer<Key>& keys, const BlockTable& block_table, bool*
     }
     for (std::size_t index = 0; index < count; ++index) {
       const Key key = rest[index];
-      const StateId whole_size = select_value(key.is_heavy(), 0U, std::max(sizes[slots[index]], 2U));
+      const StateCount whole_size =
+          select_value<StateCount>(key.is_heavy(), 0, std::max<StateCount>(sizes[slots[index]], 2));
       *end = key;
       end += static_cast<std::size_t>(*is_kept++ = key.weighted_size != whole_size);
     }
@@ -190,8 +201,8 @@ KeyGroups find_changed_subblocks(std::vector<Buffer<Key>> messages, const BlockT
   std::fill(subblocks.begin() + kept_index, subblocks.end(), 0);
   for (std::size_t index = is_kept.size(); index-- > 0;) {
     kept_index -= static_cast<std::size_t>(is_kept[index]);
-    subblocks[index] =
-        select_value<std::uint32_t>(is_kept[index], subblocks[kept_index], groups.subblocks.size());
+    subblocks[index] = select_value<std::uint32_t>(is_kept[index], subblocks[kept_index],
+                                                   narrow_cast(groups.subblocks.size()));
   }
   return groups;
 }
@@ -226,8 +237,10 @@ KeyGroups KeyGrouper::group_keys(std::vector<Buffer<Key>> messages, const BlockT
       groups.subblocks.size() + groups.omitted_block_count < groups.key_subblocks.size() / 3 * 2;
   groups.key_counts = std::move(key_counts);
   groups.tallies = tally_subblocks(groups.subblocks);
-  for (std::uint32_t& order : groups.heavy_tallies)
-    order = std::ranges::lower_bound(groups.tallies, order, {}, &Tally::order) - groups.tallies.begin();
+  for (std::uint32_t& index : groups.heavy_tallies)
+    index = narrow_cast(
+        std::ranges::lower_bound(groups.tallies, groups.subblocks[index].order, {}, &Tally::order) -
+        groups.tallies.begin());
   return groups;
 }
 
@@ -252,4 +265,4 @@ KeyGroups KeyGrouper::combine_and_find_subblocks(std::vector<Buffer<Key>> messag
   return groups;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -5,20 +5,20 @@
 #include "refine/rounds/block_table.h"
 #include "refine/rounds/key_combiner.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The touched members of one block that have one fingerprint.
 struct Subblock {
-  std::uint32_t order;
-  StateId weighted_size;
+  BlockSortKey order;
+  StateCount weighted_size;
 };
 
 /// The subblocks of one block in one range of fingerprints. The sizes are weighted.
 struct Tally {
-  std::uint32_t order;
-  StateId subblock_count;
-  StateId touched_size;
-  StateId largest_subblock_size;
+  BlockSortKey order;
+  StateCount subblock_count;
+  StateCount touched_size;
+  StateCount largest_subblock_size;
 };
 
 /// What a rank keeps of the keys that it received in one exchange.
@@ -52,4 +52,4 @@ class KeyGrouper {
   KeyCombiner combiner_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,6 +1,6 @@
 #include "refine/rounds/key_routes.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The hardware prefetcher cannot follow one stream for each message.
@@ -32,19 +32,19 @@ class RangeSlicer {
 };
 
 /// Many blocks may have the same fingerprints, so the receiver of the lowest ones varies.
-Rank get_first_receiver(std::uint32_t order, Rank rank_count) {
+Rank get_first_receiver(BlockSortKey order, Rank rank_count) {
   return std::uint64_t{hash_to_slot(order, 32)} * rank_count >> 32;
 }
 
 }  // namespace
 
-Rank get_receiver_range(std::uint32_t order, Rank receiver, Rank rank_count) {
+Rank get_receiver_range(BlockSortKey order, Rank receiver, Rank rank_count) {
   return (receiver + rank_count - get_first_receiver(order, rank_count)) % rank_count;
 }
 
-StateId count_heavy_keys(const RoundKeys& keys, const BlockLayout& layout, Rank rank_count) {
+LocalCount count_heavy_keys(const RoundKeys& keys, const BlockLayout& layout, Rank rank_count) {
   if (rank_count == 1) return 0;  // Spreading would have no effect.
-  Buffer<StateId> counts(rank_count, 0);
+  Buffer<LocalCount> counts(rank_count, 0);
   for (const Buffer<Key>& page : keys.key_pages) {
     for (const Key& key : page) counts[layout.get_order_owner(key.order)] += key.is_heavy() ? 1 : 0;
   }
@@ -60,7 +60,7 @@ KeyRoutes::KeyRoutes(const Shard& shard, const BlockLayout& layout, KeyRouting r
   const RangeSlicer fingerprint_slicer(shares, 32, routing.slice_count);
   Buffer<std::uint32_t> first_values(routing.is_spread ? rank_count : 0);
   for (Rank rank = 0; rank < first_values.size(); ++rank)
-    first_values[rank] = shares.get_first_value(rank, 32);
+    first_values[rank] = narrow_cast(shares.get_first_value(rank, 32));
   const auto find_message = [&](const Key& key) {
     if (routing.is_spread && key.is_heavy()) {
       // The rotation gives each receiver a range in proportion to its own share.
@@ -122,4 +122,4 @@ Buffer<Assignment> KeyRoutes::take_page_assignments() {
   return assignments;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

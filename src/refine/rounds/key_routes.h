@@ -7,7 +7,7 @@
 
 #include "refine/rounds/keys.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Equal on all ranks.
 struct KeyRouting {
@@ -18,10 +18,10 @@ struct KeyRouting {
 };
 
 /// Returns how many ranks receive lower fingerprints of the spread block `order` than `receiver` does.
-Rank get_receiver_range(std::uint32_t order, Rank receiver, Rank rank_count);
+Rank get_receiver_range(BlockSortKey order, Rank receiver, Rank rank_count);
 
 /// Returns the most heavy `keys` that have one owner.
-StateId count_heavy_keys(const RoundKeys& keys, const BlockLayout& layout, Rank rank_count);
+LocalCount count_heavy_keys(const RoundKeys& keys, const BlockLayout& layout, Rank rank_count);
 
 /// Where the keys of one rank were sent.
 class KeyRoutes {
@@ -49,4 +49,4 @@ class KeyRoutes {
   std::vector<const Assignment*> next_replies_;  ///< By message.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

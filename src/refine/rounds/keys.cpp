@@ -2,13 +2,14 @@
 
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::size_t kBatchSize = KeyCombiner::kMaxBatchSize;
 static_assert(Fingerprints::kMaxBatchSize <= kBatchSize);
 /// Leaves 15 bits of the last word, which encode_records sends as two bytes.
 constexpr unsigned kDroppedBitCount = 17;
+static_assert(32 - kDroppedBitCount <= Key::kMaxLastWordBits);
 constexpr std::uint32_t kMaxPageKeyCount = 1U << 20;
 constexpr std::size_t kStatesPerPageKey = 8;
 /// The hardware prefetcher follows states that are this close together.
@@ -72,10 +73,11 @@ void KeyCollector::close_page() {
   keys_.touched_count += touched_states_.size();
   const BlockOrder block_order = partition_.get_layout();
   for (Key& key : keys_.key_pages.emplace_back(combiner_.take_keys()))
-    key.order = select_value(key.is_linked(), key.order, block_order.get_order(BlockId(key.order)));
+    key.order =
+        select_value<BlockSortKey>(key.is_linked(), key.order, block_order.get_order(BlockId(key.order)));
   previous_page_state_count_ = touched_states_.size();
   touched_states_.shrink_to_fit();
   keys_.state_pages.push_back(std::exchange(touched_states_, {}));
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

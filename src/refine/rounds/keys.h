@@ -3,15 +3,15 @@
 #include "refine/rounds/fingerprints.h"
 #include "refine/rounds/rank_partition.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The keys of one rank in one round, in pages, so that a wide round can free them one by one. Most equal
 /// keys of a page are combined; their receiver combines the rest.
 struct RoundKeys {
   std::vector<Buffer<Key>> key_pages;
   std::vector<Buffer<TouchedState>> state_pages;  ///< Each refers to the keys of the same page.
-  StateId key_count = 0;
-  StateId touched_count = 0;
+  LocalCount key_count = 0;
+  LocalCount touched_count = 0;
 };
 
 class KeyCollector {
@@ -39,4 +39,4 @@ class KeyCollector {
   RoundKeys keys_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

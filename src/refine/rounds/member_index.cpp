@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// A round is wide if it touches at least one in this many states.
@@ -11,6 +11,7 @@ constexpr std::size_t kMaxScannedSpacing = 12;
 constexpr std::size_t kMinMovedSpacing = 40;
 constexpr std::size_t kMembersPerLine = 64 / sizeof(BlockMembership);
 constexpr std::size_t kScanPrefetchDistance = 512;
+constexpr Position kEndPosition(UINT32_MAX);
 
 }  // namespace
 
@@ -40,7 +41,7 @@ Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembershi
 
 Buffer<TouchedState> MemberIndex::scan_remainders(std::span<const BlockMembership> members,
                                                   std::span<const BlockId> blocks) const {
-  const unsigned filter_bits = std::min<unsigned>(std::bit_width(blocks.size()) + 4, 32);
+  const unsigned filter_bits = std::min<unsigned>(get_bit_width(blocks.size()) + 4, 32);
   Bitmap filter(std::size_t{1} << filter_bits);
   absl::flat_hash_map<StateId, std::uint32_t> block_indexes(blocks.size());
   for (std::uint32_t index = 0; index < blocks.size(); ++index) {
@@ -72,15 +73,15 @@ Buffer<TouchedState> MemberIndex::look_up_remainders(std::span<const BlockMember
                                                      std::span<const BlockId> blocks) {
   sort_entries(members);
   // In ascending order, consecutive binary searches share their cache lines.
-  Buffer<std::uint64_t> indexed_blocks(blocks.size());
+  Buffer<SortKey<BlockId, std::uint32_t>> indexed_blocks(blocks.size());
   for (std::uint32_t index = 0; index < blocks.size(); ++index)
-    indexed_blocks[index] = pack_pair(blocks[index], index);
+    indexed_blocks[index] = {blocks[index], index};
   sort_keys(indexed_blocks);
   Buffer<std::uint64_t> indexed_positions;
-  for (const std::uint64_t pair : indexed_blocks) {
-    for (const std::uint64_t entry : find_entries(members, BlockId(get_high(pair)))) {
-      if (!is_touched_.test_bit(get_low(entry)))
-        indexed_positions.push_back(pack_pair(get_low(entry), get_low(pair)));
+  for (const auto pair : indexed_blocks) {
+    for (const Entry entry : find_entries(members, pair.get_high())) {
+      if (!is_touched_.test_bit(entry.get_low()))
+        indexed_positions.push_back(pack_pair(entry.get_low(), pair.get_low()));
     }
   }
   sort_keys(indexed_positions);
@@ -97,10 +98,9 @@ void MemberIndex::sort_entries(std::span<const BlockMembership> members) {
         std::ranges::count_if(members,
                               [](const BlockMembership& member) { return can_split(member.size_class); }) +
         members.size() / 4 + 1);
-    entries_.push_back(pack_pair(0, kNoState));  // An end marker, so that the list is not empty.
+    entries_.push_back({kRootBlock, kEndPosition});  // An end marker, so that the list is not empty.
     for (Position position{}; position < members.size(); ++position) {
-      if (can_split(members[position].size_class))
-        entries_.push_back(pack_pair(members[position].block, position));
+      if (can_split(members[position].size_class)) entries_.push_back({members[position].block, position});
     }
     sorted_count_ = 0;
   }
@@ -109,20 +109,19 @@ void MemberIndex::sort_entries(std::span<const BlockMembership> members) {
 }
 
 /// The stale entries of `block` become end markers, which keep the list sorted and are not visited again.
-std::span<const std::uint64_t> MemberIndex::find_entries(std::span<const BlockMembership> members,
-                                                         BlockId block) {
-  const std::uint64_t end_marker = pack_pair(block, kNoState);
-  std::uint64_t* kept = std::lower_bound(entries_.begin(), entries_.end(), pack_pair(block, 0));
-  std::uint64_t* const first = kept;
-  std::uint64_t* const end =
-      std::find_if(first, entries_.end(), [&](std::uint64_t entry) { return entry >= end_marker; });
+std::span<const MemberIndex::Entry> MemberIndex::find_entries(std::span<const BlockMembership> members,
+                                                              BlockId block) {
+  const Entry end_marker(block, kEndPosition);
+  Entry* kept = std::lower_bound(entries_.begin(), entries_.end(), Entry(block, Position{}));
+  Entry* const first = kept;
+  Entry* const end = std::find_if(first, entries_.end(), [&](Entry entry) { return entry >= end_marker; });
   // Without a branch, the cache misses overlap.
-  for (const std::uint64_t entry : std::span(first, end)) {
+  for (const Entry entry : std::span(first, end)) {
     *kept = entry;
-    kept += static_cast<std::size_t>(members[get_low(entry)].block == block);
+    kept += static_cast<std::size_t>(members[entry.get_low()].block == block);
   }
   std::fill(kept, end, end_marker);
   return {first, kept};
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,21 +1,21 @@
 #pragma once
 
+#include "base/sort.h"
 #include "refine/bitmap.h"
 #include "refine/blocks.h"
-#include "refine/sort.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// What a round reads of each touched state, in 8 bytes.
+/// What a round reads of each touched state, in 4 bytes beside its block.
 struct BlockMembership {
   static constexpr unsigned kSizeMantissaBits = 12;
 
   /// See numbering.h.
-  StateId get_weighted_size() const { return StateId{size_mantissa} << size_exponent; }
+  StateCount get_weighted_size() const { return StateId{size_mantissa} << size_exponent; }
   /// Rounds down.
-  void set_weighted_size(StateId size) {
-    size_exponent = std::bit_width(size >> kSizeMantissaBits);
-    size_mantissa = size >> size_exponent;
+  void set_weighted_size(StateCount size) {
+    size_exponent = get_bit_width(size >> kSizeMantissaBits);
+    size_mantissa = narrow_cast(size >> size_exponent);
   }
 
   BlockId block;
@@ -46,7 +46,7 @@ class MemberIndex {
     ++moved_count_;
     if (entries_.empty()) return;
     if (entries_.size() == entries_.capacity()) return release_memory();
-    entries_.push_back(pack_pair(block, position));
+    entries_.push_back({block, position});
   }
 
   void release_memory() { entries_ = {}; }
@@ -59,18 +59,20 @@ class MemberIndex {
                                        std::span<const BlockId> blocks);
 
  private:
+  using Entry = SortKey<BlockId, Position>;
+
   Buffer<TouchedState> scan_remainders(std::span<const BlockMembership> members,
                                        std::span<const BlockId> blocks) const;
   Buffer<TouchedState> look_up_remainders(std::span<const BlockMembership> members,
                                           std::span<const BlockId> blocks);
   void sort_entries(std::span<const BlockMembership> members);
-  std::span<const std::uint64_t> find_entries(std::span<const BlockMembership> members, BlockId block);
+  std::span<const Entry> find_entries(std::span<const BlockMembership> members, BlockId block);
 
-  /// (block, position), or empty if the list is not built. Stale if the state has since left the block.
-  Buffer<std::uint64_t> entries_;
+  /// Empty if the list is not built. Stale if the state has since left the block.
+  Buffer<Entry> entries_;
   std::size_t sorted_count_ = 0;
   std::size_t moved_count_ = 0;  ///< Since the last call of find_remainders.
   Bitmap is_touched_;            ///< Clear outside find_remainders.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -5,7 +5,7 @@
 #include "refine/rounds/sections.h"
 #include "shard/shard.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace detail {
 
 template <Serializable Record>
@@ -59,4 +59,4 @@ std::vector<Summary> exchange_mixed_records(const Shard& shard, const Summary& s
   return std::move(delivery.summaries);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

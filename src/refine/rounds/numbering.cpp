@@ -2,7 +2,7 @@
 
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Assignment::size_class for a new block and for a retained subblock: of one member, light, and heavy.
@@ -14,22 +14,22 @@ constexpr std::array<std::array<SizeClass, 3>, 2> kSizeClasses{
 
 // Most blocks have one or two subblocks. Nested loops would mispredict once per block, so this one is flat.
 Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,
-                                    StateId heavy_block_size) {
+                                    StateCount heavy_block_size) {
   const std::span<const Subblock> subblocks = groups.subblocks;
   Buffer<Assignment> assignments(subblocks.size());
   std::size_t tally = 0;
-  StateId numbered_count = 0;  // In this tally, as is the following.
-  std::uint32_t retained_count = 0;
+  StateCount numbered_count = 0;  // In this tally, as is the following.
+  StateCount retained_count = 0;
   for (std::size_t index = 0; index < subblocks.size(); ++index) {
     const auto [order, size] = subblocks[index];
     const bool is_first = order != subblocks[std::max<std::size_t>(index, 1) - 1].order;
     tally += static_cast<std::size_t>(is_first);
     const NumberingDecision decision = decisions[tally];
-    retained_count = select_value(is_first, 0U, retained_count);
-    const std::uint32_t is_retained = select_value(size == groups.tallies[tally].largest_subblock_size,
-                                                   decision.has_retained_subblock - retained_count, 0U);
+    retained_count = select_value<StateCount>(is_first, 0, retained_count);
+    const StateCount is_retained = select_value(size == groups.tallies[tally].largest_subblock_size,
+                                                decision.has_retained_subblock - retained_count, 0U);
     retained_count += is_retained;
-    numbered_count = select_value(is_first, 0U, numbered_count) + 1 - is_retained;
+    numbered_count = select_value<StateCount>(is_first, 0, numbered_count) + 1 - is_retained;
     const std::size_t size_level = select_value<std::size_t>(size > 1, size < heavy_block_size ? 1 : 2, 0);
     assignments[index] = {decision.base * (1 - is_retained), kSizeClasses[is_retained][size_level],
                           (decision.earlier_child_count + numbered_count) * (1 - is_retained)};
@@ -45,4 +45,4 @@ Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<const Assignme
   return assignments;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

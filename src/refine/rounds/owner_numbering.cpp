@@ -5,7 +5,7 @@
 #include "refine/rounds/key_routes.h"
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The tallies of the spread blocks that this rank owns, from all ranks.
@@ -31,7 +31,7 @@ class SpreadTallies {
     }
     // Stable, because the slices of one range arrive in ascending order.
     std::ranges::stable_sort(entries_, {},
-                             [](const Entry& entry) { return pack_pair(entry.tally.order, entry.range); });
+                             [](const Entry& entry) { return SortKey(entry.tally.order, entry.range); });
   }
 
   /// Calls `number_block(tallies, decisions)` for each remaining block before `end_order`.
@@ -55,7 +55,7 @@ class SpreadTallies {
     Buffer<StateId> first_offsets(delivery.summaries.size());
     std::transform_exclusive_scan(delivery.summaries.begin(), delivery.summaries.end(), first_offsets.begin(),
                                   StateId{0}, std::plus<>(),
-                                  [](const Summary& summary) { return summary[0]; });
+                                  [](const Summary& summary) { return to_id(summary[0]); });
     Buffer<std::size_t> cursors(first_offsets.size(), 0);
     for (std::size_t slice = 0; slice < slices.size(); ++slice) {
       for (const std::uint32_t index : slices[slice].heavy_tallies) {
@@ -122,4 +122,4 @@ OwnerNumbering number_owned_blocks(const RoundScope& scope, std::span<const KeyG
   return result;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

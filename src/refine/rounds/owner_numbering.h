@@ -3,11 +3,11 @@
 
 #include "refine/rounds/round_scope.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 struct SizedRemainderMove {
   RemainderMove move;
-  StateId weighted_size;
+  StateCount weighted_size;
 };
 
 /// All bases are relative to the first new block of this rank.
@@ -24,4 +24,4 @@ struct OwnerNumbering {
 OwnerNumbering number_owned_blocks(const RoundScope& scope, std::span<const KeyGroups> slices,
                                    bool is_spread);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

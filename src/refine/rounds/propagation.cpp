@@ -4,7 +4,7 @@
 #include "refine/rounds/mixed_exchange.h"
 #include "shard/distributed_array.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Lookups in shared memory need no large batch, so their buffers can stay in the cache.
@@ -61,7 +61,8 @@ void Propagator::gather_changes(const ChangePages& changes) {
   for (const Buffer<ChildChange>& page : changes) {
     for (const auto [state, child_index] : page)
       child_indexes
-          .get_memory()[child_indexes.is_shared() ? state : shard.placement.locate_state(state).index] =
+          .get_memory()[child_indexes.is_shared() ? state
+                                                  : StateId{shard.placement.locate_state(state).index}] =
           child_index;
   }
   child_indexes.synchronize_ranks();
@@ -123,4 +124,4 @@ void Propagator::send_messages(std::vector<Buffer<StateChange>> changes,
   }
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

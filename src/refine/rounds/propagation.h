@@ -5,7 +5,7 @@
 #include "refine/rounds/rank_partition.h"
 #include "refine/rounds/round_plan.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Appends `changes` to the messages for their subscribers, and subtracts the copies from `copy_budget`.
 /// Stops once that is spent, and returns the changes that are left. The cache misses of each loop overlap.
@@ -67,4 +67,4 @@ class Propagator {
   std::optional<Subscriptions> subscriptions_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,7 +2,7 @@
 
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::size_t kUpdateGroupSize = 2048;
@@ -18,8 +18,10 @@ constexpr std::size_t kUpdateGroupSize = 2048;
 /// size 1, and so can be recognized as alone in its block.
 std::uint64_t get_degree_per_size(const Shape& shape) {
   constexpr std::uint64_t kMeanDegreesPerSize = 4;
-  // The sum of all sizes must fit a StateId.
-  const std::uint64_t min_mean_degrees = shape.state_count / (kNoState - shape.state_count) + 1;
+  // The sum of all sizes must fit the narrowest IDs of `shape`, so that both widths number equally.
+  const std::uint64_t min_mean_degrees = get_id_width(shape.state_count) == IdWidth::k32
+                                             ? shape.state_count / (UINT32_MAX - shape.state_count) + 1
+                                             : 0;
   return shape.symbol_count * std::max(kMeanDegreesPerSize, min_mean_degrees) + 1;
 }
 
@@ -53,7 +55,7 @@ void RankPartition::append_members(const EdgeIndex& edges, const Subscriptions* 
   const std::uint32_t offset_mask = (1U << shard_.chunk_bits) - 1;
   for (std::size_t offset = 0; offset < edges.get_position_count(); ++offset) {
     const StateId state = edges.get_state(offset);
-    Member member;
+    StateBlock member;
     std::uint64_t in_degree = 0;
     if (state != kNoState) {
       const LocalIndex index = shard_.placement.locate_state(state).index;
@@ -62,7 +64,7 @@ void RankPartition::append_members(const EdgeIndex& edges, const Subscriptions* 
       prefetch_next_chunk(shard_, partition, index);
       if (subscriptions != nullptr) in_degree = subscriptions->get_in_degree(index);
     }
-    BlockMembership membership{member.block, 1, state & offset_mask, member.size_class, 0, 0};
+    BlockMembership membership{member.block, 1, get_low_bits(state) & offset_mask, member.size_class, 0, 0};
     if (in_degree >= degree_per_size) membership.set_weighted_size(1 + in_degree / degree_per_size);
     if (can_split(member.size_class)) splittable_states_.insert_state(Position(members_.size()));
     members_.push_back(membership);
@@ -76,22 +78,22 @@ void RankPartition::count_blocks() {
   const auto needs_sorting = [](BlockMembership member) {
     return member.block != kRootBlock && member.size_class != SizeClass::kLeaf;
   };
-  Buffer<std::uint64_t> pairs;
+  Buffer<SortKey<BlockId, StateCount>> pairs;
   pairs.reserve(std::ranges::count_if(members_, needs_sorting) + 1);
-  StateId root_size = 0;
+  StateCount root_size = 0;
   for (const BlockMembership member : members_) {
     root_size += member.block == kRootBlock ? member.get_weighted_size() : 0;
-    if (needs_sorting(member)) pairs.push_back(pack_pair(member.block, member.get_weighted_size()));
+    if (needs_sorting(member)) pairs.push_back({member.block, member.get_weighted_size()});
   }
-  if (root_size != 0) pairs.push_back(pack_pair(kRootBlock, root_size));
+  if (root_size != 0) pairs.push_back({kRootBlock, root_size});
   sort_keys(pairs);
 
   Outbox<BlockMemberCount> member_counts(shard_.rank_count);
   for (std::size_t first = 0, end = 0; first < pairs.size(); first = end) {
-    StateId size = 0;
-    for (; end < pairs.size() && get_high(pairs[end]) == get_high(pairs[first]); ++end)
-      size += get_low(pairs[end]);
-    block_table_.announce_members(BlockId(get_high(pairs[first])), shard_.rank, size, member_counts);
+    StateCount size = 0;
+    for (; end < pairs.size() && pairs[end].get_high() == pairs[first].get_high(); ++end)
+      size += pairs[end].get_low();
+    block_table_.announce_members(pairs[first].get_high(), shard_.rank, size, member_counts);
   }
   pairs = {};
   block_table_.add_unsorted_blocks(exchange_records(shard_.communicator, member_counts).messages);
@@ -108,7 +110,7 @@ ChangePages RankPartition::list_changes(BlockId first_block) const {
       states.clear();
       blocks.clear();
       for (const Chunk& chunk : chunks) {
-        for (StateId offset = 0; offset < chunk.state_count; ++offset) {
+        for (RowOffset offset = 0; offset < chunk.state_count; ++offset) {
           const Position position = get_local_position(chunk.first_index.add_offset(offset));
           const BlockId block = members_[position].block;
           if (block == kNoBlock || block < first_block) continue;
@@ -142,7 +144,7 @@ Partition RankPartition::copy_partition() const {
     const Position position = get_local_position(index);
     prefetch_next_chunk(shard_, members_, position);
     prefetch_next_chunk(shard_, parent_blocks_, position);
-    partition[index] = get_member(index);
+    partition[index] = get_state_block(index);
   }
   return partition;
 }
@@ -185,13 +187,14 @@ void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<
 /// Ascending states compress best. Requires at most kUpdateGroupSize `states`.
 void RankPartition::sort_by_state(std::span<TouchedState> states) const {
   std::array<TouchedState, kUpdateGroupSize> unsorted;
-  std::array<std::uint64_t, kUpdateGroupSize> pairs;
+  std::array<SortKey<StateId, std::uint32_t>, kUpdateGroupSize> pairs;
   for (std::uint32_t index = 0; index < states.size(); ++index) {
     unsorted[index] = states[index];
-    pairs[index] = pack_pair(get_state(states[index].position), index);
+    pairs[index] = {get_state(states[index].position), index};
   }
   sort_keys(std::span(pairs).first(states.size()));
-  for (std::size_t index = 0; index < states.size(); ++index) states[index] = unsorted[get_low(pairs[index])];
+  for (std::size_t index = 0; index < states.size(); ++index)
+    states[index] = unsorted[pairs[index].get_low()];
 }
 
 /// Requires at most kUpdateGroupSize `states`, each with a new block or alone in its old one.
@@ -227,4 +230,4 @@ void RankPartition::update_members(std::span<const TouchedState> states,
   visit({updates.data(), update_count}, {changes.data(), change_count});
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

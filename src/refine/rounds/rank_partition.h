@@ -7,7 +7,7 @@
 #include "refine/rounds/splittable_states.h"
 #include "refine/rounds/state_changes.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// One rank's share of the partition while the rounds run: the block of each of its states, in 14 bytes, and
 /// the size of each block that it owns.
@@ -34,10 +34,10 @@ class RankPartition {
   Position get_position(StateId state) const {
     return get_local_position(shard_.placement.locate_state(state).index);
   }
-  Member get_member(LocalIndex index) const {
+  StateBlock get_state_block(LocalIndex index) const {
     const Position position = get_local_position(index);
     const BlockMembership member = members_[position];
-    return Member{get_state(position), member.block, parent_blocks_[position], member.size_class};
+    return StateBlock{get_state(position), member.block, parent_blocks_[position], member.size_class};
   }
 
   /// Collective. Returns the members of the blocks from `first_block` on.
@@ -91,4 +91,4 @@ class RankPartition {
   MemberIndex member_index_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

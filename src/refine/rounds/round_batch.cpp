@@ -5,7 +5,7 @@
 #include "refine/rounds/key_routes.h"
 #include "refine/rounds/mixed_exchange.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The last counter has the flags of the piggyback, then the three below, and then the cost of the changes
@@ -66,14 +66,14 @@ class RoundBatch {
   bool run_step(const RoundKeys& keys) {
     StepValues values(scope_.options, scope_.progress.round + step_count_);
     StepChanges step{.counts = {.touched_count = keys.touched_count}};
-    if (judge_share(step.counts) != StepVerdict::kDiscard)
+    if (evaluate_share(step.counts) != StepVerdict::kDiscard)
       step = make_step_changes(scope_, task_.hot_states, values, keys);
     values.add_vetoes(step.hot_values);
     values.remove_vetoed_changes(step.changes);
 
     // The step may turn out too wide, so a rank far above its share withholds its messages at first.
     std::optional<StepMessages> early_messages =
-        make_messages(keys, step, judge_share(step.counts), get_early_record_limit());
+        make_messages(keys, step, evaluate_share(step.counts), get_early_record_limit());
     const bool has_withheld = !early_messages;
     StepMessages messages = std::move(early_messages).value_or(StepMessages(shard_.rank_count));
     const std::vector<Summary> summaries = exchange_messages(step.counts, has_withheld, messages);
@@ -81,16 +81,16 @@ class RoundBatch {
       return false;
 
     StepCounts counts = read_counts(summaries);
-    if (judge_step(counts) == StepVerdict::kDiscard) return false;
+    if (evaluate_step(counts) == StepVerdict::kDiscard) return false;
     if (std::ranges::any_of(summaries, is_withholding)) {
       add_late_messages(
-          *make_messages(keys, step, has_withheld ? judge_step(counts) : StepVerdict::kDiscard, kNoLimit),
+          *make_messages(keys, step, has_withheld ? evaluate_step(counts) : StepVerdict::kDiscard, kNoLimit),
           messages);
     }
     // Unless the counts allow another step, some ranks may have omitted their hot values.
-    if (judge_step(counts) == StepVerdict::kContinue)
+    if (evaluate_step(counts) == StepVerdict::kContinue)
       counts.propagation_cost += values.add_vetoes(concatenate_messages(std::move(messages.hot_values)));
-    const bool continues = judge_step(counts) == StepVerdict::kContinue && counts.touched_count != 0;
+    const bool continues = evaluate_step(counts) == StepVerdict::kContinue && counts.touched_count != 0;
     has_conflict_ = owner_.split_blocks(std::move(messages.keys), values);
     record_step(counts, summaries);
     // The next exchange may be the last.
@@ -138,7 +138,7 @@ class RoundBatch {
 
   /// Four times this rank's share of the widest step, unless that takes less time than an exchange.
   std::int64_t get_early_record_limit() const {
-    constexpr StateId kMinRecordCount = 1U << 14;
+    constexpr LocalCount kMinRecordCount = 1U << 14;
     return std::min(std::max(shard_.local_state_count / 8, kMinRecordCount),
                     scope_.options.batch_record_count);
   }
@@ -146,11 +146,11 @@ class RoundBatch {
   StepVerdict get_mildest_verdict() const {
     return step_count_ + 1 == task_.max_round_count ? StepVerdict::kFinish : StepVerdict::kContinue;
   }
-  StepVerdict judge_share(const StepCounts& counts) const {
-    return std::max(budget_.judge_share(counts), get_mildest_verdict());
+  StepVerdict evaluate_share(const StepCounts& counts) const {
+    return std::max(budget_.evaluate_share(counts), get_mildest_verdict());
   }
-  StepVerdict judge_step(const StepCounts& counts) const {
-    return std::max(budget_.judge_step(counts), get_mildest_verdict());
+  StepVerdict evaluate_step(const StepCounts& counts) const {
+    return std::max(budget_.evaluate_step(counts), get_mildest_verdict());
   }
 
   void add_changes(std::span<const BatchChange> changes) const {
@@ -186,8 +186,7 @@ class RoundBatch {
   std::vector<Summary> exchange_messages(const StepCounts& counts, bool has_withheld,
                                          StepMessages& messages) {
     Piggyback piggyback = scope_.log.prepare_piggyback();
-    const Summary summary{static_cast<StateId>(counts.touched_count),
-                          static_cast<StateId>(counts.heavy_count), saturate_cost(counts.propagation_cost),
+    const Summary summary{counts.touched_count, counts.heavy_count, saturate_cost(counts.propagation_cost),
                           saturate_cost(previous_cost_) << kPreviousCostShift |
                               (step_count_ == 0 || owner_.has_split() ? kSplitFlag : 0) |
                               (has_conflict_ ? kConflictFlag : 0) | (has_withheld ? kWithheldFlag : 0) |
@@ -238,7 +237,8 @@ class RoundBatch {
     totals.touched_count = counts.touched_count;
     totals.max_rank_touched_count = 0;
     for (const Summary& summary : summaries)
-      totals.max_rank_touched_count = std::max(totals.max_rank_touched_count, summary[kTouchedCount]);
+      totals.max_rank_touched_count =
+          std::max(totals.max_rank_touched_count, narrow_cast(summary[kTouchedCount]));
   }
 
   const RoundScope& scope_;
@@ -272,4 +272,4 @@ BatchResult run_round_batch(const RoundScope& scope, const BatchTask& task, Pend
   return batch.finish_batch();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -15,7 +15,7 @@
 #include "refine/rounds/propagation.h"
 #include "refine/rounds/round_scope.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 struct BatchResult {
   /// For each round. Empty if the first one is too wide for a batch.
@@ -38,4 +38,4 @@ struct BatchTask {
 BatchResult run_round_batch(const RoundScope& scope, const BatchTask& task, PendingMessages pending,
                             RoundKeys& keys);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

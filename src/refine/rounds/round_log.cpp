@@ -1,10 +1,10 @@
 #include "refine/rounds/round_log.h"
 
+#include "base/sort.h"
 #include "refine/rounds/sections.h"
-#include "refine/sort.h"
 #include "shard/range_reader.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// A segment costs a message to each machine of a stripe, so ranks with fewer changes share one.
@@ -69,7 +69,7 @@ class SectionReader {
 };
 
 /// A state's block only increases, and within one block its size class only decreases.
-void replay_update(Member& member, const MemberUpdate& update) {
+void replay_update(StateBlock& member, const MemberUpdate& update) {
   if (update.block > member.block) {
     member.parent_block = std::exchange(member.block, update.block);
     member.size_class = update.size_class;
@@ -83,7 +83,7 @@ void replay_update(Member& member, const MemberUpdate& update) {
 }  // namespace
 
 void RoundLog::append_updates(std::span<const MemberUpdate> updates) {
-  for (const MemberUpdate& update : updates) digest_ += mix_bits(pack_pair(update.state, update.block));
+  for (const MemberUpdate& update : updates) digest_ += mix_bits(fold_pair(update.state, update.block));
   store_updates(updates);
 }
 
@@ -189,7 +189,7 @@ void RoundLog::start_cut() {
 Rank RoundLog::choose_group_size() const {
   const std::uint64_t rank_count = context_.shard.rank_count;
   if (update_count_ == 0 || !context_.shard.profile.is_resumable) return 1;
-  return std::min(kMinSegmentUpdateCount * rank_count / update_count_, rank_count);
+  return narrow_cast(std::min(kMinSegmentUpdateCount * rank_count / update_count_, rank_count));
 }
 
 std::vector<Bytes> RoundLog::regroup_sections() {
@@ -273,4 +273,4 @@ Buffer<StateId> replay_log(const RefineContext& context, Partition& partition) {
   return pivots;
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -8,7 +8,7 @@
 #include "refine/partition.h"
 #include "refine/rounds/state_changes.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Traffic of the log that travels in an exchange of a round, and so costs no operation of its own.
 struct Piggyback {
@@ -101,4 +101,4 @@ class RoundLog {
 /// block 0. The order of the updates does not matter. Returns the pivots of this rank.
 Buffer<StateId> replay_log(const RefineContext& context, Partition& partition);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

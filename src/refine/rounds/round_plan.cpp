@@ -2,12 +2,12 @@
 
 #include "shard/distributed_array.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Whether the last round multiplied the blocks, or left few states in each. A counter renumbers many states
 /// in its first rounds too, but gains only a few blocks.
-bool is_converging_quickly(const Checkpoint& checkpoint, StateId reachable_count) {
+bool is_converging_quickly(const Checkpoint& checkpoint, StateCount reachable_count) {
   constexpr std::uint64_t kMinGrowthFactor = 8;
   constexpr std::uint64_t kMaxMeanBlockSize = 64;
   const Progress& progress = checkpoint.progress;
@@ -18,7 +18,8 @@ bool is_converging_quickly(const Checkpoint& checkpoint, StateId reachable_count
 
 /// An input whose rows have nothing in common is usually stable after a few plain Moore rounds, which
 /// together cost less than its edge index (journal/moore-or-hopcroft.md).
-bool is_gather_profitable(const RefineContext& context, const RoundTotals& totals, StateId reachable_count) {
+bool is_gather_profitable(const RefineContext& context, const RoundTotals& totals,
+                          StateCount reachable_count) {
   constexpr std::uint32_t kMinPatchesPerRow = 24;
   constexpr std::uint64_t kMaxRowsPerChange = 8;
   // Even sparse labels reach most states within two rounds. Only lookups in place are cheap enough to risk
@@ -66,19 +67,19 @@ bool may_exceed_exchange(const RefineContext& context, const RoundTotals& totals
 // its children. At these limits, either takes less than half as long as a small exchange on hundreds of
 // machines.
 bool fits_tree_round(const RoundTotals& totals) {
-  constexpr StateId kMaxTouchedCount = 32768;
-  constexpr StateId kMaxRenumberedSize = 8192;
-  constexpr StateId kMaxSplitBlockCount = 1024;  // Their sizes travel down too.
+  constexpr StateCount kMaxTouchedCount = 32768;
+  constexpr StateCount kMaxRenumberedSize = 8192;
+  constexpr StateCount kMaxSplitBlockCount = 1024;  // Their sizes travel down too.
   return totals.touched_count <= kMaxTouchedCount && totals.renumbered_size <= kMaxRenumberedSize &&
          totals.split_block_count <= kMaxSplitBlockCount;
 }
 
 RoundPlan choose_round_plan(const RefineContext& context, const RoundTotals& totals,
-                            StateId reachable_count) {
+                            StateCount reachable_count) {
   return {.gathers_changes = is_gather_profitable(context, totals, reachable_count),
           .uses_tree = is_tree_profitable(context, totals),
           .spreads_heavy_keys = is_spreading_profitable(context, totals),
           .counts_keys_first = may_exceed_exchange(context, totals)};
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -7,20 +7,22 @@
 #include "refine/rounds/block_table.h"
 #include "refine/rounds/state_changes.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Equal on all ranks.
 struct RoundTotals {
+  static constexpr LocalCount kUnknownCount = UINT32_MAX;
+
   // Functions of the input alone:
-  StateId split_block_count = 0;
-  StateId new_block_count = 0;
-  StateId renumbered_size = 0;  ///< The weighted size of the new blocks.
-  StateId touched_count = 0;
+  PackedId split_block_count = 0;
+  PackedId new_block_count = 0;
+  PackedId renumbered_size = 0;  ///< The weighted size of the new blocks.
+  PackedId touched_count = 0;
   // Dependent on the ranks:
-  StateId max_rank_touched_count = kNoState;  ///< kNoState before the first round of an epoch.
-  StateId max_rank_key_count = kNoState;      ///< kNoState except after an exchange round.
-  StateId heavy_key_count = 0;
-  StateId max_link_heavy_key_count = 0;  ///< The most heavy keys that one rank had for one owner.
+  LocalCount max_rank_touched_count = kUnknownCount;  ///< Unknown before the first round of an epoch.
+  LocalCount max_rank_key_count = kUnknownCount;      ///< Known only after an exchange round.
+  PackedId heavy_key_count = 0;
+  LocalCount max_link_heavy_key_count = 0;  ///< The most heavy keys that one rank had for one owner.
 };
 
 /// What a round leaves for the propagation step of the next.
@@ -49,7 +51,7 @@ struct RoundPlan {
 };
 
 /// The limit of RoundPlan::uses_tree.
-inline constexpr StateId kMaxTreeRankTouchedCount = 1024;
+inline constexpr LocalCount kMaxTreeRankTouchedCount = 1024;
 /// The limit of RoundPlan::gathers_changes.
 inline constexpr std::uint32_t kLastGatherRound = 4;
 
@@ -57,6 +59,7 @@ inline constexpr std::uint32_t kLastGatherRound = 4;
 bool fits_tree_round(const RoundTotals& totals);
 
 /// Plans round `context.checkpoint.progress.round` from the `totals` of the one before. Equal on all ranks.
-RoundPlan choose_round_plan(const RefineContext& context, const RoundTotals& totals, StateId reachable_count);
+RoundPlan choose_round_plan(const RefineContext& context, const RoundTotals& totals,
+                            StateCount reachable_count);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -4,7 +4,7 @@
 #include "refine/rounds/round_log.h"
 #include "refine/rounds/round_plan.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// What every form of a round works with.
 struct RoundScope {
@@ -27,4 +27,4 @@ struct RoundScope {
   RoundLog& log;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

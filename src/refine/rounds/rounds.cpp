@@ -11,15 +11,15 @@
 #include "refine/rounds/round_batch.h"
 #include "refine/rounds/tree_round.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// A round with a key for every this many states is the peak of the memory usage.
-constexpr StateId kMaxPeakKeySpacing = 6;
+constexpr StateCount kMaxPeakKeySpacing = 6;
 
 using TraceHashes = IndexedBuffer<LocalIndex, std::uint64_t>;
 
-bool is_stable(const Checkpoint& checkpoint, StateId reachable_count) {
+bool is_stable(const Checkpoint& checkpoint, StateCount reachable_count) {
   const Progress& progress = checkpoint.progress;
   return progress.round > 0 && (progress.block_count == reachable_count ||
                                 progress.block_count == checkpoint.get_first_block(progress.round - 1));
@@ -30,7 +30,7 @@ class Refinement {
  public:
   /// Collective.
   Refinement(const RefineContext& context, std::span<EdgeIndex> indexes,
-             std::optional<Subscriptions> subscriptions, RankPartition& partition, StateId reachable_count,
+             std::optional<Subscriptions> subscriptions, RankPartition& partition, StateCount reachable_count,
              TraceHashes trace_hashes, Buffer<StateId> logged_pivots)
       : context_(context),
         progress_(context.checkpoint.progress),
@@ -69,7 +69,7 @@ class Refinement {
       // 1. Propagate, and 2. fingerprint.
       keys = progress_.round == 0 ? collect_initial_keys() : collect_keys(plan);
     }
-    const std::uint32_t batched_round_count = batch.new_block_counts.size();
+    const std::uint32_t batched_round_count = narrow_cast(batch.new_block_counts.size());
     if (batched_round_count == 0) {
       if (keys.key_count > context_.shard.local_state_count / kMaxPeakKeySpacing) release_memory();
       // 3. Split, and 4. number.
@@ -146,7 +146,7 @@ class Refinement {
   /// `batched_round_count` is set if a batch was tried.
   void record_rounds(BatchResult rounds, std::optional<std::uint32_t> batched_round_count) {
     last_round_ = std::move(rounds.last_round);
-    for (const StateId new_block_count : rounds.new_block_counts) {
+    for (const StateCount new_block_count : rounds.new_block_counts) {
       if (is_stable(context_.checkpoint, reachable_count_)) break;  // A batch notices that only at its end.
       if (std::uint64_t{progress_.block_count} + new_block_count > reachable_count_) {
         throw VerificationError(
@@ -162,14 +162,15 @@ class Refinement {
                            hot_states_->get_total_count());
     }
     context_.report_phase(Phase::kRounds);
-    const StateId renumbered_size = last_round_.pending.all_changes ? 0 : last_round_.totals.renumbered_size;
+    const StateCount renumbered_size =
+        last_round_.pending.all_changes ? 0 : StateCount{last_round_.totals.renumbered_size};
     log_.finish_rounds(std::max<std::uint64_t>(renumbered_size, rounds.totals.touched_count));
   }
 
   const RefineContext& context_;
   Progress& progress_;
   std::span<EdgeIndex> indexes_;
-  StateId reachable_count_;
+  StateCount reachable_count_;
   RankPartition& partition_;
   Fingerprints fingerprints_;
   Propagator propagator_;
@@ -187,14 +188,15 @@ class Refinement {
 
 /// Collective. Returns the partition after the rounds of the checkpoint, and the pivots of this rank.
 std::pair<Partition, Buffer<StateId>> restore_partition(const RefineContext& context,
-                                                        const Bitmap& is_reachable, StateId reachable_count) {
+                                                        const Bitmap& is_reachable,
+                                                        StateCount reachable_count) {
   const SizeClass root_class =
       reachable_count < context.options.heavy_block_size ? SizeClass::kLight : SizeClass::kHeavy;
   Partition partition(context.shard.local_state_count);
   for (LocalIndex index{}; index < partition.size(); ++index) {
     const StateId state = context.shard.get_state(index);
-    partition[index] =
-        is_reachable.test_bit(index) ? Member{state, kRootBlock, kNoBlock, root_class} : Member{state};
+    partition[index] = is_reachable.test_bit(index) ? StateBlock{state, kRootBlock, kNoBlock, root_class}
+                                                    : StateBlock{state};
   }
   Buffer<StateId> pivots;
   if (context.checkpoint.progress.round > 0) pivots = replay_log(context, partition);
@@ -203,7 +205,7 @@ std::pair<Partition, Buffer<StateId>> restore_partition(const RefineContext& con
 
 /// Collective.
 StateId count_reachable_states(const Shard& shard, const Bitmap& is_reachable) {
-  StateId count = 0;
+  StateCount count = 0;
   for (LocalIndex index{}; index < shard.local_state_count; ++index)
     count += is_reachable.test_bit(index) ? 1 : 0;
   return all_reduce_value(shard.communicator, count);
@@ -215,7 +217,7 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
                      std::vector<EdgeIndex>& indexes) {
   const Shard& shard = context.shard;
   context.report_phase(Phase::kIndex);
-  const StateId reachable_count = count_reachable_states(shard, is_reachable);
+  const StateCount reachable_count = count_reachable_states(shard, is_reachable);
   if (is_stable(context.checkpoint, reachable_count))
     return restore_partition(context, is_reachable, reachable_count).first;
 
@@ -241,4 +243,4 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   return partition.copy_partition();  // In the memory that the refinement has freed.
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -11,11 +11,11 @@
 #include "refine/index/edge_index.h"
 #include "refine/partition.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Continues from the rounds in `context.checkpoint`, and returns the coarsest stable partition
 /// of the reachable states. `indexes` may hold those of an earlier epoch.
 Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
                      std::vector<EdgeIndex>& indexes);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

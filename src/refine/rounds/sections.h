@@ -3,8 +3,9 @@
 
 #include "base/record_codec.h"
 #include "net/wire_fields.h"
+#include "rows/ids.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 void append_section(Bytes& message, const std::ranges::contiguous_range auto& records) {
   if (records.empty()) return append_varint(message, 0);
@@ -18,4 +19,4 @@ void read_section(ByteReader& reader, Buffer<Record>& records) {
   records = section.empty() ? Buffer<Record>() : decode_records(section).reinterpret_as<Record>();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -3,7 +3,7 @@
 #include "refine/bitmap.h"
 #include "refine/blocks.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The positions of the states that are not known to be alone in their block.
 class SplittableStates {
@@ -26,4 +26,4 @@ class SplittableStates {
   std::size_t count_ = 0;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

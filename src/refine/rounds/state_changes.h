@@ -6,11 +6,11 @@
 
 #include "refine/blocks.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// For the log: a state got a new block, or learned that it is alone in its old one.
 struct MemberUpdate {
-  StateId state;
+  PackedId state;
   BlockId block;
   SizeClass size_class;
 };
@@ -31,10 +31,10 @@ using ChangePages = std::vector<Buffer<ChildChange>>;
 struct BatchChange {
   std::uint64_t get_value() const { return std::bit_cast<std::uint64_t>(value); }
 
-  StateId state;
+  PackedId state;
   /// A hash of the state's fingerprint if the change is speculative, and otherwise its block.
   std::array<std::uint32_t, 2> value;
   std::uint32_t in_degree;  ///< In a message, 0 if it is too low to matter (HotStates::get_sent_degree).
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

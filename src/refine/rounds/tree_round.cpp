@@ -3,7 +3,7 @@
 #include "refine/rounds/sections.h"
 #include "refine/step_limit.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::size_t kMaxCachedSizeCount = std::size_t{1} << 20;
@@ -12,11 +12,11 @@ constexpr std::uint64_t kMaxReplyCount = 2;
 
 struct BlockSize {
   BlockId block;
-  StateId size;
+  StateCount size;
 };
 
 struct KeyedState {
-  StateId state;
+  PackedId state;
   std::uint32_t key_index;
 };
 
@@ -33,7 +33,7 @@ struct TreeRound::Requests {
       if (messages[source].empty()) continue;
       ByteReader reader(messages[source]);
       flags |= read_varint(reader);
-      const auto touched_count = static_cast<StateId>(read_varint(reader));
+      const auto touched_count = narrow_cast<LocalCount>(read_varint(reader));
       totals.touched_count += touched_count;
       totals.max_rank_touched_count = std::max(totals.max_rank_touched_count, touched_count);
       read_section(reader, keys[source]);
@@ -85,7 +85,7 @@ std::optional<RoundResult> TreeRound::split_blocks(const RoundKeys& keys, Piggyb
       fetch_sizes(blocks);
       continue;
     }
-    piggyback.flags = read_varint(reader);
+    piggyback.flags = narrow_cast(read_varint(reader));
     Outcome outcome{.totals = reader.read_value<RoundTotals>()};
     outcome.for_each_array([&](auto& array) { read_section(reader, array); });
     if (!outcome.remainder_moves.empty()) list_remainders(keys, outcome);
@@ -104,7 +104,7 @@ Bytes TreeRound::encode_request(const RoundKeys& keys, std::uint32_t flags) cons
   Buffer<KeyedState> states;
   Buffer<Key> all_keys;
   for (std::size_t page = 0; page < keys.key_pages.size(); ++page) {
-    const std::uint32_t first_key = all_keys.size();
+    const std::uint32_t first_key = narrow_cast(all_keys.size());
     for (const TouchedState& state : keys.state_pages[page])
       states.push_back({partition_.get_state(state.position), first_key + state.key_index});
     all_keys.append(keys.key_pages[page]);
@@ -159,7 +159,7 @@ TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
   Outcome outcome{.totals = requests.totals};
   Numbering numbering{scope_.options.heavy_block_size};
   Buffer<NumberingDecision> decisions(groups.tallies.size());
-  const auto add_block = [&](Assignment assignment, StateId size) {
+  const auto add_block = [&](Assignment assignment, StateCount size) {
     outcome.new_sizes.resize(numbering.new_block_count);
     outcome.child_indexes.resize(numbering.new_block_count);
     outcome.new_sizes[assignment.get_block()] = size;
@@ -168,7 +168,7 @@ TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
   };
   for (std::size_t index = 0; index < decisions.size(); ++index) {
     const BlockId block = partition_.get_layout().get_block(groups.tallies[index].order);
-    const StateId old_size = cached_sizes_.at(block);
+    const StateCount old_size = cached_sizes_.at(block);
     const auto [size, remainder_size, assignment] =
         numbering.number_block(old_size, {&groups.tallies[index], 1}, &decisions[index]);
     cached_sizes_[block] = size;
@@ -186,12 +186,12 @@ TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
     if (assignments[subblock].has_new_block())
       add_block(assignments[subblock], groups.subblocks[subblock].weighted_size);
   }
-  Buffer<std::uint64_t> pairs;
+  Buffer<SortKey<BlockId, StateId>> pairs;
   groups.for_each_source([&](Rank source, std::span<const std::uint32_t> key_subblocks) {
     for (const auto [state, key_index] : requests.states[source]) {
       const std::uint32_t subblock = key_subblocks[key_index];
       if (assignments[subblock].has_new_block()) {
-        pairs.push_back(pack_pair(next_block + assignments[subblock].get_block(), state));
+        pairs.push_back({next_block.add_offset(assignments[subblock].get_block()), state});
       } else if (!can_split(assignments[subblock].size_class)) {
         outcome.singletons.push_back(
             {state, partition_.get_layout().get_block(groups.subblocks[subblock].order)});
@@ -200,7 +200,7 @@ TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
   });
   // In this order, the block of a change takes one bit.
   sort_keys(pairs);
-  for (const std::uint64_t pair : pairs) outcome.changes.push_back({get_low(pair), BlockId(get_high(pair))});
+  for (const auto pair : pairs) outcome.changes.push_back({pair.get_low(), pair.get_high()});
   return outcome;
 }
 
@@ -219,7 +219,7 @@ PendingMessages TreeRound::apply_outcome(const Outcome& outcome) {
   const auto add_update = [&](Change change, SizeClass size_class, StateId child_index) {
     updates.push_back({change.state, change.block, size_class});
     if (shard_.placement.locate_state(change.state).rank != shard_.rank) return;
-    states.push_back({partition_.get_position(change.state), static_cast<std::uint32_t>(assignments.size())});
+    states.push_back({partition_.get_position(change.state), narrow_cast(assignments.size())});
     assignments.push_back({change.block - child_index, size_class, child_index});
   };
   PendingMessages pending{.all_changes = Buffer<ChildChange>()};
@@ -258,4 +258,4 @@ void TreeRound::enter_blocks(const Outcome& outcome) {
   block_table.add_unsorted_blocks({&member_counts[shard_.rank], 1});
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -9,7 +9,7 @@
 
 #include "refine/rounds/round_scope.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 class TreeRound {
  public:
@@ -41,4 +41,4 @@ class TreeRound {
   BlockId cached_next_block_ = kRootBlock;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

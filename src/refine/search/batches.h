@@ -4,11 +4,11 @@
 #include "refine/context.h"
 #include "shard/lookup.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Calls `visit(index)` for each state of `chunk`.
 void for_each_state(const Chunk& chunk, auto visit) {
-  for (StateId row = 0; row < chunk.state_count; ++row) visit(chunk.first_index.add_offset(row));
+  for (RowOffset row = 0; row < chunk.state_count; ++row) visit(chunk.first_index.add_offset(row));
 }
 
 /// Cuts the chunks into batches for `records_per_state`. Their number is equal on all ranks.
@@ -88,4 +88,4 @@ class Worklist {
   std::uint64_t max_size_;  ///< No rank has more states. Equal on all ranks.
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,9 +1,9 @@
 #include "refine/search/depth_search.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-constexpr LocalIndex kShortcutIndex{kNoState};
+constexpr LocalIndex kShortcutIndex{UINT32_MAX};
 /// A step in which all ranks together send at most this many offers predicts a sparse exchange.
 constexpr std::uint64_t kMaxSparseOfferCount = 4096;
 // Poor depths may fall in every step. After this many repeated expansions per state, a rank therefore repeats
@@ -32,11 +32,13 @@ bool uses_known_states(const RefineContext& context, std::uint64_t spare_bytes) 
 }
 
 /// Once the ranks send this many offers each, it costs less to tell them all visited states.
-std::uint32_t get_sharing_threshold(const Shard& shard) { return shard.shape.state_count / 32 + 16; }
+std::uint32_t get_sharing_threshold(const Shard& shard) {
+  return saturate_to_32_bits(shard.shape.state_count / 32 + 16);
+}
 
 }  // namespace
 
-DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span<std::uint32_t> depths,
+DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span<SearchDepth> depths,
                          bool is_resumed, std::uint64_t spare_bytes, const Bitmap* frontier)
     : context_(context),
       shard_(context.shard),
@@ -101,7 +103,7 @@ bool DepthSearch::run_step(Shortcut* shortcut) {
   const Delivery<Offer> delivery =
       exchange_records(shard_.communicator, outbox_, {.summary = summary, .is_sparse = is_sparse_});
 
-  const StateId visited_count = sum_summaries(delivery.summaries, kVisitedCount);
+  const StateCount visited_count = sum_summaries(delivery.summaries, kVisitedCount);
   unvisited_count_ = shard_.shape.state_count - visited_count;
   if (goal_ == DepthGoal::kAny) context_.report_reached_states(visited_count);
   for (const Buffer<Offer>& message : delivery.messages) {
@@ -121,7 +123,7 @@ bool DepthSearch::run_step(Shortcut* shortcut) {
     known_states_->insert_visited_states(shard_, is_visited_);
   is_save_due_ = sum_summaries(delivery.summaries, kIsSaveDue) != 0;
   if (is_save_due_ && goal_ == DepthGoal::kAny)
-    save_column<std::uint32_t>(context_, depths_, context_.checkpoint.quotient.search_depths);
+    save_column<SearchDepth>(context_, depths_, context_.checkpoint.quotient.search_depths);
   return true;
 }
 
@@ -152,7 +154,7 @@ void DepthSearch::expand_frontier(const Shortcut* shortcut) {
 }
 
 void DepthSearch::expand_group(std::span<const LocalIndex> group) {
-  std::uint32_t depth = depths_[group[0]];
+  SearchDepth depth = depths_[group[0]];
   const auto is_covered = [&](LocalIndex reference) {
     return is_visited(reference) && (!is_exact_ || depths_[reference] <= depth);
   };
@@ -177,7 +179,7 @@ void DepthSearch::expand_group(std::span<const LocalIndex> group) {
   }
 }
 
-void DepthSearch::expand_replica(StateId state, std::uint32_t depth, std::span<const StateId> targets) {
+void DepthSearch::expand_replica(StateId state, SearchDepth depth, std::span<const StateId> targets) {
   const StateLocation owner = shard_.placement.locate_state(state);
   send_offer(owner.rank, {owner.index, depth, kNoState});
   // A local target too must wait for the exchange that gives `state` its depth.
@@ -188,7 +190,7 @@ void DepthSearch::expand_replica(StateId state, std::uint32_t depth, std::span<c
 }
 
 inline std::span<const StateId> DepthSearch::filter_targets(std::span<const StateId> targets,
-                                                            std::uint32_t depth, StateId source) {
+                                                            SearchDepth depth, StateId source) {
   return known_states_ ? known_states_->insert_states(targets)
                        : cache_.insert_offers(targets, is_exact_ ? depth : 0, source);
 }
@@ -212,7 +214,7 @@ inline void DepthSearch::accept_offer(const Offer& offer) {
   lower_depth(offer.index, offer.depth);
 }
 
-void DepthSearch::lower_depth(LocalIndex index, std::uint32_t depth) {
+void DepthSearch::lower_depth(LocalIndex index, SearchDepth depth) {
   if (depth >= (is_visited(index) ? depths_[index] : kUnvisitedDepth)) return;
   depths_[index] = depth;
   if (!is_visited(index)) {
@@ -235,19 +237,19 @@ void DepthSearch::defer_state(LocalIndex index) {
   const std::size_t capacity = depths_.size() + depths_.size() / 4;
   deferred_.reserve(capacity);
   if (deferred_.size() == capacity) {
-    const auto is_stale = [&](std::uint64_t entry) { return ~get_high(entry) != depths_[get_low(entry)]; };
+    const auto is_stale = [&](DeferredState entry) { return ~entry.get_high() != depths_[entry.get_low()]; };
     deferred_.resize(std::remove_if(deferred_.begin(), deferred_.end(), is_stale) - deferred_.begin());
     std::ranges::make_heap(deferred_);
   }
-  deferred_.push_back(pack_pair(~depths_[index], index));
+  deferred_.push_back({~depths_[index], index});
   std::ranges::push_heap(deferred_);
 }
 
 /// Moves the shallowest deferred states to the empty `next_frontier_`, and returns their number.
 std::size_t DepthSearch::queue_deferred_level() {
   for (; !deferred_.empty(); deferred_.resize(deferred_.size() - 1)) {
-    const std::uint32_t depth = ~get_high(deferred_[0]);
-    const LocalIndex index(get_low(deferred_[0]));
+    const SearchDepth depth = ~deferred_[0].get_high();
+    const LocalIndex index = deferred_[0].get_low();
     if (!next_frontier_.empty() && depth != depths_[next_frontier_[0]]) break;
     if (depth == depths_[index]) queue_state(index);
     std::ranges::pop_heap(deferred_);
@@ -255,4 +257,4 @@ std::size_t DepthSearch::queue_deferred_level() {
   return next_frontier_.size();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,14 +1,13 @@
 #pragma once
 
+#include "base/sort.h"
 #include "refine/bitmap.h"
 #include "refine/index/forward_edges.h"
 #include "refine/search/known_states.h"
 #include "refine/search/offer_cache.h"
 #include "refine/search/saved_progress.h"
 
-namespace dfamin {
-
-inline constexpr std::uint32_t kUnvisitedDepth = std::numeric_limits<std::uint32_t>::max();
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 enum class DepthGoal : std::uint8_t {
   kAny,       ///< Each state is expanded once. The depths depend on the ranks and on timing.
@@ -23,7 +22,7 @@ class Shortcut {
   virtual ~Shortcut() = default;
   /// Returns the ranks on which the expansion of a state of this rank must call visit_descendants.
   virtual std::span<const Rank> get_subscribers(LocalIndex index) const = 0;
-  virtual void visit_descendants(StateId state, std::uint32_t depth) = 0;
+  virtual void visit_descendants(StateId state, SearchDepth depth) = 0;
   /// Collective. Called after the calls of visit_descendants of each step.
   virtual void finish_step() {}
 };
@@ -40,7 +39,7 @@ class DepthSearch {
   /// expansion, or all if it is null. With DepthGoal::kAny, saves the depths at intervals in
   /// `context.checkpoint`; see SaveTimer for `is_resumed`. `spare_bytes` is the memory beyond that of the
   /// arrays by state.
-  DepthSearch(const RefineContext& context, DepthGoal goal, std::span<std::uint32_t> depths, bool is_resumed,
+  DepthSearch(const RefineContext& context, DepthGoal goal, std::span<SearchDepth> depths, bool is_resumed,
               std::uint64_t spare_bytes, const Bitmap* frontier = nullptr);
 
   /// Collective. Returns whether the search goes on.
@@ -50,11 +49,11 @@ class DepthSearch {
   bool is_save_due() const { return is_save_due_; }
 
   /// Requires that a predecessor has a depth below `depth` before the next step ends.
-  void lower_depth(LocalIndex index, std::uint32_t depth);
+  void lower_depth(LocalIndex index, SearchDepth depth);
 
   /// For a shortcut that has a copy of the row of any rank's `state`. Gives it `depth` in the next step, and
   /// spares its owner the expansion. `targets` are those that the caller does not expand itself.
-  void expand_replica(StateId state, std::uint32_t depth, std::span<const StateId> targets);
+  void expand_replica(StateId state, SearchDepth depth, std::span<const StateId> targets);
 
   /// Whether a shortcut may assign depths of up to `depth`. It uses some up on states that are visited.
   bool allows_depth(std::uint64_t depth) const { return depth + unvisited_count_ < kUnvisitedDepth; }
@@ -68,7 +67,7 @@ class DepthSearch {
   void for_each_frontier_state(auto visit) const {
     for (const LocalIndex index : std::span(frontier_).subspan(expanded_count_)) visit(index, depths_[index]);
     for (const LocalIndex index : next_frontier_) visit(index, depths_[index]);
-    for (const std::uint64_t entry : deferred_) visit(LocalIndex(get_low(entry)), depths_[get_low(entry)]);
+    for (const DeferredState entry : deferred_) visit(entry.get_low(), depths_[entry.get_low()]);
   }
 
   /// Whether the next exchange has a whole batch of offers.
@@ -85,20 +84,21 @@ class DepthSearch {
   bool is_visited(LocalIndex index) const { return is_visited_.test_bit(index); }
   bool is_expanded(LocalIndex index) const { return is_visited(index) && !is_queued_.test_bit(index); }
   /// As of the last exchange. Equal on all ranks.
-  StateId get_unvisited_count() const { return unvisited_count_; }
+  StateCount get_unvisited_count() const { return unvisited_count_; }
 
  private:
+  using DeferredState = SortKey<SearchDepth, LocalIndex>;
   struct Offer {
     LocalIndex index;  ///< kShortcutIndex for Shortcut::visit_descendants of `source`.
-    std::uint32_t depth;
-    StateId source;  ///< With DepthGoal::kAny: kNoState if the state needs no expansion, and otherwise 0.
+    PackedId depth;
+    PackedId source;  ///< With DepthGoal::kAny: kNoState if the state needs no expansion, and otherwise 0.
   };
 
   bool run_step(Shortcut* shortcut);
   void expand_frontier(const Shortcut* shortcut);
   void expand_group(std::span<const LocalIndex> group);
   /// Returns the `targets` that need an offer of `depth`, until the next call.
-  std::span<const StateId> filter_targets(std::span<const StateId> targets, std::uint32_t depth,
+  std::span<const StateId> filter_targets(std::span<const StateId> targets, SearchDepth depth,
                                           StateId source);
   void send_offer(Rank rank, const Offer& offer);
   void accept_offer(const Offer& offer);
@@ -112,11 +112,11 @@ class DepthSearch {
   bool is_exact_ = goal_ == DepthGoal::kShortest;
   ForwardEdges edges_;
   std::uint64_t spare_bytes_;
-  std::span<std::uint32_t> depths_;
+  std::span<SearchDepth> depths_;
   Buffer<StateId> improvers_;
   Bitmap is_visited_;
-  StateId visited_count_ = 0;  ///< Of this rank.
-  StateId unvisited_count_;
+  LocalCount visited_count_ = 0;  ///< Of this rank.
+  StateCount unvisited_count_;
 
   Buffer<LocalIndex> frontier_;
   std::size_t expanded_count_ = 0;  ///< A prefix of `frontier_`.
@@ -124,7 +124,7 @@ class DepthSearch {
   Bitmap is_queued_;
   /// The repeated expansions that may still run in any order. Further ones are deferred.
   std::size_t repetition_budget_;
-  Buffer<std::uint64_t> deferred_;  ///< A heap of (~depth, index). An entry with an old depth is stale.
+  Buffer<DeferredState> deferred_;  ///< A heap of (~depth, index). An entry with an old depth is stale.
 
   std::size_t max_expansion_count_;          ///< In one step.
   std::optional<KnownStates> known_states_;  ///< Replaces `cache_`.
@@ -137,4 +137,4 @@ class DepthSearch {
   SaveTimer save_timer_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -3,13 +3,13 @@
 #include "refine/bitmap.h"
 #include "shard/shard.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The states, of any rank, to which this rank need not make an offer. Unlike an OfferCache it is exact,
 /// which spares a graph without hot targets most of its offers (journal/reachability.md).
 class KnownStates {
  public:
-  explicit KnownStates(StateId state_count) : bitmap_(state_count) {}
+  explicit KnownStates(StateCount state_count) : bitmap_(state_count) {}
 
   /// Inserts `states`, and returns the new ones until the next call.
   std::span<const StateId> insert_states(std::span<const StateId> states) {
@@ -30,12 +30,12 @@ class KnownStates {
   void insert_visited_states(const Shard& shard, const Bitmap& is_visited) {
     // Chunks are aligned to their size, so a group lies within one word of either bitmap.
     const unsigned group_size = std::min(1U << shard.chunk_bits, 32U);
-    using StateGroup = std::array<std::uint32_t, 2>;  // The first state, and a bit for each state.
+    using StateGroup = std::array<StateId, 2>;  // The first state, and a bit for each state.
     Buffer<StateGroup> groups;
     for (LocalIndex index{}; index < shard.local_state_count; index = index.add_offset(group_size)) {
       const std::uint64_t word =
           is_visited.get_word(index / Bitmap::kWordBits) >> (index % Bitmap::kWordBits);
-      const auto bits = static_cast<std::uint32_t>(word % (std::uint64_t{1} << group_size));
+      const auto bits = narrow_cast(word % (std::uint64_t{1} << group_size));
       if (bits != 0) groups.push_back({shard.get_state(index), bits});
     }
     for (const auto [state, bits] : all_gather_records<StateGroup>(shard.communicator, groups))
@@ -47,4 +47,4 @@ class KnownStates {
   std::array<StateId, kMaxSymbolCount> new_states_{};
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

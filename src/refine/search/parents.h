@@ -5,7 +5,7 @@
 
 #include "refine/index/forward_edges.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Calls `visit(source, target)`, by ascending source, for some transitions from `chunk` to a higher state.
 /// That from the lowest source of each target is among them, because it is in a patch.
@@ -14,7 +14,7 @@ void for_each_ascending_edge(const RefineContext& context, const Chunk& chunk, V
   context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
     Buffer<std::array<StateId, 2>> edges(rows.patch_targets.size());
     std::size_t count = 0;
-    for (StateId row = 0; row < rows.get_row_count(); ++row) {
+    for (RowOffset row = 0; row < rows.get_row_count(); ++row) {
       for (std::uint32_t patch = rows.patch_offsets[row]; patch < rows.patch_offsets[row + 1]; ++patch) {
         const StateId target = rows.patch_targets[patch];
         edges[count] = {first_state + row, target};
@@ -29,13 +29,13 @@ void for_each_ascending_edge(const RefineContext& context, const Chunk& chunk, V
 /// LocalIndex; one with kNoState is never a parent. Ties depend on the packing of the rows. A state with a
 /// transition to itself may miss the predecessors whose key is no less than its own.
 Buffer<StateId> select_parents(const RefineContext& context, const ForwardEdges& edges,
-                               std::span<const std::uint32_t> keys);
+                               std::span<const SearchDepth> keys);
 
 /// Collective. Like select_parents, but returns a tree of the states whose key is not kNoState. Requires that
 /// each of them has key 0 or a predecessor with a lower key. A tie goes to a predecessor that would otherwise
 /// have no child, so that a chain that lags one level behind a parallel one keeps its own edges.
 Buffer<StateId> build_spanning_tree(const RefineContext& context, const ForwardEdges& edges,
-                                    Buffer<std::uint32_t> keys);
+                                    Buffer<SearchDepth> keys);
 
 /// Collective. The parent of a state is a random predecessor, within a sample of the transitions.
 Buffer<StateId> select_random_parents(const RefineContext& context, const ForwardEdges& edges);
@@ -43,4 +43,4 @@ Buffer<StateId> select_random_parents(const RefineContext& context, const Forwar
 /// Collective. The parent of a state is its lowest predecessor, if that is lower than the state.
 Buffer<StateId> select_lowest_parents(const RefineContext& context);
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -10,7 +10,7 @@
 #include "refine/search/saved_links.h"
 #include "refine/step_limit.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Summarizes the path from a state up to, but not including, the state `next`; or up to its end if `next` is
 /// kNoState. `append_path` extends it by the link of `next`. `close_cycle` is called when `next` is the state
@@ -113,4 +113,4 @@ void follow_paths(const RefineContext& context, Buffer<Link>& links, SavedLinks*
       context, links, [](StateId, StateId) { return true; }, saved_links);
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

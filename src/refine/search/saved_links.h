@@ -2,7 +2,7 @@
 
 #include "refine/search/saved_progress.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Keeps the links of one pointer jumping in JumpProgress::links. Each link summarizes a real path after
 /// every step, so the next epoch can start from them on any placement.
@@ -59,4 +59,4 @@ class SavedLinks {
   SaveTimer timer_;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

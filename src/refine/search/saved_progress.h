@@ -4,7 +4,7 @@
 #include "refine/context.h"
 #include "shard/shard_io.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A search saves only between steps, so a step of one that was interrupted expands only a fraction of the
 /// `state_count` states of its rank.
@@ -37,7 +37,7 @@ class SaveTimer {
  private:
   // A tick is an interval of ProgressSink::poll_checkpoint_timer. Saving this many states takes a fraction of
   // one.
-  static constexpr StateId kStatesPerTick = 1U << 20;
+  static constexpr LocalCount kStatesPerTick = 1U << 20;
   static constexpr std::uint32_t kUndisturbedTickCount = 8;
   static constexpr std::uint32_t kResumedTickCount = 2;
 
@@ -69,4 +69,4 @@ void save_column(const RefineContext& context, std::span<const Value> values, Da
   context.commit_checkpoint();
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

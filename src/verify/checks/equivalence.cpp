@@ -1,13 +1,13 @@
 #include "verify/checks/equivalence.h"
 
-#include "automaton/digest.h"
+#include "rows/row_digest.h"
 #include "verify/kernels/expanded_rows.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// `other` is the row of the same output state, or of another of its members.
-void check_equal_rows(MemberRow row, std::span<const std::uint32_t> other) {
+void check_equal_rows(MemberRow row, std::span<const StateId> other) {
   if (std::memcmp(row.words, other.data(), other.size_bytes()) == 0) return;
   const auto [left, right] = std::mismatch(other.begin(), other.end(), row.words);
   const auto [lower, upper] = std::minmax(*left, *right);
@@ -23,15 +23,15 @@ void check_equal_rows(MemberRow row, std::span<const std::uint32_t> other) {
 EquivalenceCheck::EquivalenceCheck(const Context& context, Buffer<VerifiedPiece>& verified_pieces)
     : progress_(context.progress),
       verified_pieces_(verified_pieces),
+      output_shape_(context.layout.get_shape()),
       digest_formula_(context.shard.profile.digest_formula),
       hasher_(progress_.get_multiset_key()) {}
 
 void EquivalenceCheck::expand_output_piece(const TaskPiece& piece) {
   output_.packed = piece.rows;
   expand_table(*piece.rows, piece.rows->patch_targets, output_.table);
-  verified_pieces_.push_back(
-      {piece.location,
-       digest_table(piece.location.first_state, piece.rows->symbol_count, output_.table, digest_formula_)});
+  verified_pieces_.push_back({piece.location, digest_table(output_shape_, piece.location.first_state,
+                                                           output_.table, digest_formula_)});
   progress_.totals.output_digest += verified_pieces_.back().digest;
 }
 
@@ -40,7 +40,7 @@ void EquivalenceCheck::begin_task(const PieceTask& task) {
   if (output_.range.state_count == 0) return;
   expand_output_piece(task.pieces.back());
   StateId state = output_.range.first_state;
-  for (const StateId count : task.get_column<StateId>(kMemberCountColumn)) {
+  for (const StateCount count : task.get_column<StateId>(kMemberCountColumn)) {
     if (count != 0)
       hasher_.add_table_row(state, output_.get_row(state), count, progress_.totals.rows.expected_members);
     progress_.totals.rows.member_count_balance -= count;
@@ -67,4 +67,4 @@ void EquivalenceCheck::check_distant_members(const Totals& totals) {
     fail_check("an output state and its members in other chunks have different rows");
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -6,7 +6,7 @@
 #include "verify/kernels/mapped_rows.h"
 #include "verify/kernels/row_sweep.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 class EquivalenceCheck {
  public:
@@ -27,10 +27,11 @@ class EquivalenceCheck {
 
   Progress& progress_;
   Buffer<VerifiedPiece>& verified_pieces_;
+  Shape output_shape_;
   DigestFormula digest_formula_;
   MultisetHasher hasher_;
   MappedRows mapped_rows_;
   OutputPiece output_;
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

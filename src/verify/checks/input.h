@@ -4,7 +4,7 @@
 #include "verify/kernels/expanded_rows.h"
 #include "verify/kernels/row_sweep.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 inline void add_input_checksum(const Context& context, const RowPiece& piece) {
   context.progress.totals.rows.input_checksum += checksum_packed_rows(piece.first_state, piece.rows);
@@ -17,4 +17,4 @@ inline void check_input_checksum(const Context& context, std::uint64_t checksum)
                context.task.input_checksum);
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -3,7 +3,7 @@
 #include "verify/kernels/keyed_hash.h"
 #include "verify/kernels/target_values.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// The right-hand side of the equation in automaton/certificate.h. `target_value` is the greatest value of
@@ -68,7 +68,7 @@ class JumpCheck final : public OutputCheck {
     const std::uint64_t* target_value = target_values.data();
     for (const RowPiece& piece : batch.pieces) {
       const std::span<const JumpRecord> records = piece.select_rows<JumpRecord>(get_number());
-      for (StateId row = 0; row < records.size(); ++row, ++target_value) {
+      for (RowOffset row = 0; row < records.size(); ++row, ++target_value) {
         if (!records[row].is_active()) continue;
         const std::uint64_t expected = evaluate_equation(jump_.rule, records[row], *target_value);
         if (records[row].value != expected) {
@@ -115,4 +115,4 @@ void add_jump_checks(const Context& context, SubblockTerms& terms, OutputSweeps&
     sweeps.add_check<JumpCheck>(kFirstJumpCheck + index, terms);
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -5,9 +5,9 @@
 #include "verify/kernels/row_sweep.h"
 #include "verify/kernels/subblock_terms.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Collective. Sets the term of each subblock that is active in a jump of its round to its value.
 void add_jump_checks(const Context& context, SubblockTerms& terms, OutputSweeps& sweeps);
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

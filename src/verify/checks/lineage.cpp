@@ -2,22 +2,23 @@
 
 #include "verify/kernels/ancestry.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 void check_root_count(const Totals& totals) {
   if (totals.root_count != 1) fail_check("the lineage has {} roots, expected 1", totals.root_count);
 }
 
 Splits check_lineage(const Context& context) {
-  const StateId state_count = context.layout.get_shape().state_count;
+  const StateCount state_count = context.layout.get_shape().state_count;
   Buffer<Lineage> lineage;
   lineage.reserve(context.layout.get_local_count());
   Totals& own_totals = context.progress.totals;
   context.reader.visit_records<Lineage>(
       context.task.quotient.lineage, [&](const Chunk& range, std::span<const Lineage> stored) {
         lineage.append(stored);
-        for (StateId row = 0; row < range.state_count; ++row) {
-          const auto [parent, birth_round] = stored[row];
+        for (RowOffset row = 0; row < range.state_count; ++row) {
+          const StateId parent = stored[row].parent;
+          const std::uint32_t birth_round = stored[row].birth_round;
           if (parent == kNoState) {
             ++own_totals.root_count;
           } else if (parent >= state_count || birth_round > kMaxRound) {
@@ -36,7 +37,7 @@ Splits check_lineage(const Context& context) {
       const Lineage& origin = origins[split.parent - part.first_state];
       if (split.round > origin.birth_round || origin.parent == kNoState) continue;
       fail_check("in the lineage, a child of round {} is not younger than its parent, output state {}",
-                 split.round, split.parent);
+                 split.round, StateId{split.parent});
     }
   };
   splits.for_each_part<Lineage>([&](const Chunk& range) { return splits.select_lineage(range); },
@@ -44,4 +45,4 @@ Splits check_lineage(const Context& context) {
   return splits;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

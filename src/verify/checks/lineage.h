@@ -3,11 +3,11 @@
 
 #include "verify/kernels/splits.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Collective. Checks all but the number of trees, and returns their splits.
 Splits check_lineage(const Context& context);
 
 void check_root_count(const Totals& totals);
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

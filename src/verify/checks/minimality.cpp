@@ -5,7 +5,7 @@
 #include "verify/kernels/keyed_hash.h"
 #include "verify/kernels/target_hashes.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 enum SignatureColumn : std::uint8_t { kLineageColumn, kSplitColumn, kTermColumn };
@@ -28,7 +28,7 @@ struct Signature {
   /// The split, and what its signature of round r - 1 adds.
   DistinctKeys::Key get_key(std::uint64_t seed) const {
     const auto& [first, second, third] = targets.distinguishing;
-    const XXH128_hash_t key = hash_to_128_bits(seed, join_words(subblock.parent, subblock.round), first,
+    const XXH128_hash_t key = hash_to_128_bits(seed, get_split_key(subblock.parent, subblock.round), first,
                                                second + (subblock.round == 0 ? label : 0), third + term);
     return {key.low64, key.high64};
   }
@@ -56,6 +56,10 @@ class SignatureCheck final : public OutputCheck {
         keys_(keys.emplace(context.shard, progress_.key_segments, splits.get_subblock_count())),
         ancestry_(context, splits.get_lineage()),
         hasher_(progress_.get_seed(), context.shard.shape.symbol_count),
+        // The lanes of the dense form have 32 bits for a block.
+        max_mean_edge_count_(get_id_width(context.layout.get_shape().state_count) == IdWidth::k32
+                                 ? TargetHasher::kMaxMeanEdgeCount
+                                 : kMaxSymbolCount),
         max_stolen_key_count_(plan_memory(context.shard, context.task.get_batch_bytes()).stolen_key_count),
         unconditional_key_count_(get_unconditional_key_count(context)) {
     progress_.totals.subblock_count = splits.get_subblock_count();
@@ -92,7 +96,8 @@ class SignatureCheck final : public OutputCheck {
       load_subblocks(piece);
       hasher_.hash_subblocks(
           {piece.rows, {targets.nodes, piece.select_patches(targets.node_indexes)}, subblocks_},
-          [&](std::span<const HashedSubblock> hashed) { add_subblocks(piece, hashed); });
+          [&](std::span<const HashedSubblock> hashed) { add_subblocks(piece, hashed); },
+          max_mean_edge_count_);
     }
     unsaved_patch_count_ += batch.targets.states.size();
     progress_.totals.key_count = keys_.get_key_count();
@@ -103,8 +108,7 @@ class SignatureCheck final : public OutputCheck {
   bool prepare_save(const Totals& totals, StateId end_state) override {
     constexpr std::size_t kMinPatchesPerSavedKey = 16;
     const std::vector<Summary> counts = exchange_summaries(
-        communicator_, {static_cast<std::uint32_t>(unsaved_patch_count_ / kMinPatchesPerSavedKey),
-                        static_cast<std::uint32_t>(keys_.get_unsaved_count())});
+        communicator_, {unsaved_patch_count_ / kMinPatchesPerSavedKey, keys_.get_unsaved_count()});
     if (sum_summaries(counts, 0) < sum_summaries(counts, 1) &&
         !is_true_on_any_rank(communicator_, totals.key_count < unconditional_key_count_))
       return false;
@@ -136,7 +140,7 @@ class SignatureCheck final : public OutputCheck {
   }
 
   void load_subblocks(const RowPiece& piece) {
-    list_subblocks({piece.first_state, static_cast<StateId>(piece.rows.get_row_count()),
+    list_subblocks({piece.first_state, piece.rows.get_row_count(),
                     piece.task.get_column<Lineage>(get_number() + kLineageColumn),
                     piece.task.get_column<SplitCount>(get_number() + kSplitColumn)},
                    subblocks_);
@@ -164,6 +168,7 @@ class SignatureCheck final : public OutputCheck {
   DistinctKeys& keys_;
   Ancestry ancestry_;
   TargetHasher hasher_;
+  std::size_t max_mean_edge_count_;
   std::size_t max_stolen_key_count_;
   std::uint64_t unconditional_key_count_;
   std::size_t stolen_key_count_ = 0;
@@ -187,4 +192,4 @@ void check_minimality(const Context& context, const Splits& splits, const Subblo
     fail_check("minimality is not proved: two subblocks of a split have equal signatures");
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -5,10 +5,10 @@
 #include "verify/kernels/row_sweep.h"
 #include "verify/kernels/subblock_terms.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Collective. Also runs the remaining checks of `sweeps`, which must have those of the traces and jumps.
 void check_minimality(const Context& context, const Splits& splits, const SubblockTerms& terms,
                       OutputSweeps& sweeps);
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -2,7 +2,7 @@
 
 #include "verify/failure_propagation.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 OutputLayout check_numbering(const Shard& shard, const Shape& output_shape,
                              std::span<const StateId> state_map) {
@@ -27,7 +27,7 @@ OutputLayout check_numbering(const Shard& shard, const Shape& output_shape,
   for (std::size_t index = 0; index < shard.chunks.size(); ++index) {
     const Chunk& chunk = shard.chunks[index];
     StateId next_state = layout.get_ranges()[index].first_state;
-    for (StateId row = 0; row < chunk.state_count; ++row) {
+    for (RowOffset row = 0; row < chunk.state_count; ++row) {
       const StateId output_state = state_map[chunk.first_index + row];
       // kNoState wraps to 0.
       if (output_state + 1 > std::uint64_t{next_state} + 1) {
@@ -40,4 +40,4 @@ OutputLayout check_numbering(const Shard& shard, const Shape& output_shape,
   return layout;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -3,10 +3,10 @@
 
 #include "verify/kernels/output_layout.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Collective. `state_map` is indexed by LocalIndex.
 OutputLayout check_numbering(const Shard& shard, const Shape& output_shape,
                              std::span<const StateId> state_map);
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -3,10 +3,10 @@
 #include "shard/shard_io.h"
 #include "verify/kernels/row_edges.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const StateId> state_map,
-                                     Buffer<std::uint32_t> depths)
+                                     Buffer<SearchDepth> depths)
     : shard_(context.shard),
       has_depths_(context.progress.has_search_depths()),
       depths_(std::move(depths)),
@@ -17,11 +17,11 @@ ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const Sta
     saved_flags = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
   for (const Chunk& chunk : shard_.chunks) {
     const std::span<Target> targets = targets_.select_range(chunk);
-    for (StateId row = 0; row < targets.size(); ++row) {
+    for (RowOffset row = 0; row < targets.size(); ++row) {
       const std::size_t index = chunk.first_index + row;
       const bool is_start = chunk.first_state + row == shard_.shape.start_state;
       const bool is_mapped = state_map[index] != kNoState;
-      const Depth depth = has_depths_ ? depths_[index] : static_cast<Depth>(!is_start);
+      const SearchDepth depth = has_depths_ ? depths_[index] : static_cast<SearchDepth>(!is_start);
       if (is_mapped && (depth == 0) != is_start) {
         fail_check("state {} has search depth {}, expected 0 for the start state and no other",
                    chunk.first_state + row, depth);
@@ -32,19 +32,23 @@ ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const Sta
   }
 }
 
-std::span<const std::uint32_t> ReachabilityCheck::select_depths(const Chunk& chunk) const {
+std::span<const SearchDepth> ReachabilityCheck::select_depths(const Chunk& chunk) const {
   return has_depths_ ? std::span(depths_).subspan(chunk.first_index, chunk.state_count) : std::span(depths_);
 }
 
 /// Sets each patch's element of `source_depths` to the lowest depth of the mapped rows that contain it.
-void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Depth> source_depths) const {
+void ReachabilityCheck::find_source_depths(const RowPiece& piece,
+                                           std::span<SearchDepth> source_depths) const {
   const std::span<const StateId> output_states = piece.select_rows<StateId>(kStateMapColumn);
-  const Depth* depths = has_depths_ ? piece.select_rows<Depth>(kSearchDepthColumn).data() : nullptr;
-  Buffer<Depth> row_depths(output_states.size());
-  for (StateId row = 0; row < row_depths.size(); ++row) {
+  const SearchDepth* depths =
+      has_depths_ ? piece.select_rows<SearchDepth>(kSearchDepthColumn).data() : nullptr;
+  Buffer<SearchDepth> row_depths(output_states.size());
+  for (RowOffset row = 0; row < row_depths.size(); ++row) {
     const StateId state = piece.first_state + row;
-    const Depth depth = depths != nullptr ? depths[row] : state == shard_.shape.start_state ? 0 : state + 1;
-    row_depths[row] = output_states[row] == kNoState ? std::numeric_limits<Depth>::max() : depth;
+    const SearchDepth depth = depths != nullptr                   ? depths[row]
+                              : state == shard_.shape.start_state ? 0
+                                                                  : state + 1;
+    row_depths[row] = output_states[row] == kNoState ? std::numeric_limits<SearchDepth>::max() : depth;
   }
   find_patch_minimums(piece.rows, row_depths, source_depths);
   if (!has_depths_)
@@ -52,7 +56,7 @@ void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Dept
 }
 
 void ReachabilityCheck::visit_targets(const RowBatch& batch, PieceVisitor visit) const {
-  Buffer<Depth> source_depths(batch.targets.states.size());
+  Buffer<SearchDepth> source_depths(batch.targets.states.size());
   for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths));
   const auto gather = lookup_.query_states(batch.targets, source_depths);
   Buffer<StateId> mapped_targets;
@@ -80,4 +84,4 @@ Dataset ReachabilityCheck::write_unproved_states() const {
   return write_column<std::uint32_t>(shard_, flags, Retention::kSave);
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

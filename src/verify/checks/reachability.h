@@ -4,16 +4,16 @@
 
 #include "verify/kernels/row_sweep.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// The evidence travels with the requests that look up the state map, so this class answers those too.
 class ReachabilityCheck {
  public:
   /// Collective. Restores the saved progress. Targets can be visited after the next exchange.
-  ReachabilityCheck(const Context& context, std::span<const StateId> state_map, Buffer<std::uint32_t> depths);
+  ReachabilityCheck(const Context& context, std::span<const StateId> state_map, Buffer<SearchDepth> depths);
 
   /// Returns the kSearchDepthColumn of a local `chunk`.
-  std::span<const std::uint32_t> select_depths(const Chunk& chunk) const;
+  std::span<const SearchDepth> select_depths(const Chunk& chunk) const;
 
   using PieceVisitor = absl::FunctionRef<void(const RowPiece&, std::span<const StateId> mapped_targets)>;
 
@@ -27,14 +27,12 @@ class ReachabilityCheck {
   Dataset write_unproved_states() const;
 
  private:
-  using Depth = std::uint32_t;
-
   struct Target {
     StateId output_state;
-    Depth unproved_depth;  ///< The depth while the state needs a predecessor, and then 0.
+    SearchDepth unproved_depth;  ///< The depth while the state needs a predecessor, and then 0.
   };
 
-  static StateId visit_target(Target& target, Depth source_depth) {
+  static StateId visit_target(Target& target, SearchDepth source_depth) {
     const std::atomic_ref depth(target.unproved_depth);
     if (source_depth < depth.load(std::memory_order_relaxed)) depth.store(0, std::memory_order_relaxed);
     return target.output_state;
@@ -45,15 +43,15 @@ class ReachabilityCheck {
     return std::atomic_ref(target.unproved_depth).load(std::memory_order_relaxed) != 0;
   }
 
-  void find_source_depths(const RowPiece& piece, std::span<Depth> source_depths) const;
+  void find_source_depths(const RowPiece& piece, std::span<SearchDepth> source_depths) const;
 
   const Shard& shard_;
   /// Without stored depths, every target has depth 1, and a source has depth 0 if it precedes its target and
   /// depth 1 if not. A request then carries one bit.
   bool has_depths_;
-  Buffer<Depth> depths_;  ///< By local index, if `has_depths_`.
+  Buffer<SearchDepth> depths_;  ///< By local index, if `has_depths_`.
   DistributedArray<Target> targets_;
-  CheckedLookup<Target, Placement, visit_target> lookup_;
+  CheckedLookup<Target, Placement, visit_target, SearchDepth> lookup_;
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

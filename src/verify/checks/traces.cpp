@@ -2,7 +2,7 @@
 
 #include "verify/kernels/expected_traces.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 Trace copy_trace(Trace& trace, std::uint32_t /*argument*/) { return trace; }
@@ -24,7 +24,7 @@ void read_traces(const Context& context, const OutputArray<Trace>& traces) {
     const std::span<Trace> range_traces = traces.select_range(range);
     std::ranges::fill(range_traces, Trace{});
     for (std::size_t pass = 0; pass < certificate.pass_count; ++pass) {
-      for (StateId row = 0; row < range.state_count; ++row)
+      for (RowOffset row = 0; row < range.state_count; ++row)
         range_traces[row][pass] = words[pass * range.state_count + row];
     }
   }
@@ -36,7 +36,7 @@ void add_trace_terms(const Context& context, const OutputArray<Trace>& traces, S
   const auto add_part = [&](const SplitPart& part, std::span<const Trace> part_traces) {
     hashes.assign(part.state_count, 0);
     for (std::uint32_t pass = 0; pass < pass_count; ++pass) {
-      for (StateId row = 0; row < part.state_count; ++row)
+      for (RowOffset row = 0; row < part.state_count; ++row)
         hashes[row] = extend_trace_hash(hashes[row], part_traces[row][pass]);
     }
     terms.add_terms(kTraceCheck, part,
@@ -83,7 +83,7 @@ class TraceCheck final : public OutputCheck {
       const std::span<const Trace> own_traces = piece.select_rows<Trace>(get_number());
       const Buffer<Trace> expected =
           compute_expected_traces(context_.task.quotient.traces, piece.rows.labels, own_traces, sums);
-      for (StateId row = 0; row < own_traces.size(); ++row)
+      for (RowOffset row = 0; row < own_traces.size(); ++row)
         check_trace(piece.first_state + row, own_traces[row], expected[row]);
       context_.progress.totals.rows.trace_count += own_traces.size();
     }
@@ -91,7 +91,7 @@ class TraceCheck final : public OutputCheck {
 
   /// The coverage total: a faulty saved position could skip rows.
   void check_totals(const Totals& totals) const override {
-    const StateId state_count = context_.layout.get_shape().state_count;
+    const StateCount state_count = context_.layout.get_shape().state_count;
     if (totals.rows.trace_count != state_count)
       fail_check("{} traces were checked, expected {}", totals.rows.trace_count, state_count);
   }
@@ -113,4 +113,4 @@ void add_trace_check(const Context& context, SubblockTerms& terms, OutputSweeps&
   if (pass_count != 0) sweeps.add_check<TraceCheck>(kTraceCheck, terms);
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -5,9 +5,9 @@
 #include "verify/kernels/row_sweep.h"
 #include "verify/kernels/subblock_terms.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Collective. Sets the term of each subblock of round 0 to its trace hash.
 void add_trace_check(const Context& context, SubblockTerms& terms, OutputSweeps& sweeps);
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 void prefetch_ancestors(std::span<const AncestorNode> nodes, std::span<std::uint32_t> indexes,
                         std::size_t level_count) {
   for (const std::uint32_t index : indexes) __builtin_prefetch(&nodes[index]);
@@ -22,8 +22,9 @@ Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage)
     const Lineage* origin = lineage.data() + range.first_index;
     StateId state = range.first_state;
     for (AncestorNode& node : shared_nodes_->select_range(range)) {
-      node = origin->parent == kNoState ? AncestorNode{state, kRootBirth, state}
-                                        : AncestorNode{state, get_birth(origin->birth_round), origin->parent};
+      node = origin->parent == kNoState
+                 ? AncestorNode{state, kRootBirth, narrow_cast(state)}
+                 : AncestorNode{state, get_birth(origin->birth_round), narrow_cast(origin->parent)};
       ++origin;
       ++state;
     }
@@ -35,7 +36,7 @@ Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage)
 void Ancestry::check_depths(const Chunk& range) const {
   const std::span<const AncestorNode> nodes = shared_nodes_->get_memory();
   Buffer<std::uint32_t> ancestors(range.state_count);
-  std::iota(ancestors.begin(), ancestors.end(), range.first_state);
+  std::iota(ancestors.begin(), ancestors.end(), narrow_cast(range.first_state));
   for (std::uint32_t distance = 0; !ancestors.empty(); ++distance) {
     if (distance > kMaxLineageDepth) {
       fail_check("one of the output states {} to {} has a lineage depth above {}", range.first_state,
@@ -54,7 +55,8 @@ void Ancestry::check_depths(const Chunk& range) const {
 
 AncestorForest Ancestry::fetch_ancestors(const StateList& output_states,
                                          const std::function<Buffer<Birth>()>& find_birth_limits) {
-  if (shared_nodes_) return {shared_nodes_->get_memory(), output_states.states};
+  if (shared_nodes_)
+    return {shared_nodes_->get_memory(), view_as_indexes(output_states.states, shared_indexes_)};
   const LookupPlan& plan = lookup_.get_plan(output_states);
   const Buffer<Birth> limits = find_request_arguments(plan, find_birth_limits());
   fetched_nodes_ = {};
@@ -69,7 +71,7 @@ void Ancestry::fetch_level(const LookupPlan& plan, std::span<const Birth> limits
   Buffer<Origin> origins = lookup_.fetch_selected_replies(plan, limits);
 
   Buffer<AncestorNode>& nodes = fetched_nodes_;
-  const std::uint32_t first_node = nodes.size();
+  const std::uint32_t first_node = narrow_cast(nodes.size());
   nodes.resize(first_node + limits.size());
   Buffer<std::uint32_t> children;
   Buffer<StateId> parents;
@@ -82,7 +84,7 @@ void Ancestry::fetch_level(const LookupPlan& plan, std::span<const Birth> limits
     if (distance == kMaxLineageDepth) fail_check("the lineage has a depth above {}", kMaxLineageDepth);
     if (birth == limits[request] + 1) {
       // The parent is older than its child, so it is within the limit.
-      nodes[index].parent_index = nodes.size();
+      nodes[index].parent_index = narrow_cast(nodes.size());
       nodes.push_back({parent, kRootBirth, nodes[index].parent_index});
     } else {
       children.push_back(index);
@@ -95,8 +97,9 @@ void Ancestry::fetch_level(const LookupPlan& plan, std::span<const Birth> limits
   const LookupPlan parent_plan = lookup_.plan_lookup(std::exchange(parents, {}));
   parent_limits = find_request_arguments(parent_plan, parent_limits);
   for (std::size_t index = 0; index < children.size(); ++index)
-    nodes[children[index]].parent_index = nodes.size() + parent_plan.get_request_indexes()[index];
+    nodes[children[index]].parent_index =
+        narrow_cast(nodes.size() + parent_plan.get_request_indexes()[index]);
   fetch_level(parent_plan, parent_limits, distance + 1);
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

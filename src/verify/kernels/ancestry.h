@@ -2,9 +2,10 @@
 
 #include <optional>
 
+#include "rows/lineage.h"
 #include "verify/context.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// The largest subblock of a split keeps its block, so a block has at most half the weighted size of its
 /// parent, plus one. The weighted size of the root fits a StateId.
@@ -53,7 +54,7 @@ class Ancestry {
  private:
   struct Origin {
     Birth birth;
-    StateId parent;
+    PackedId parent;
   };
 
   /// A state within `limit` appears as a root.
@@ -69,7 +70,8 @@ class Ancestry {
 
   std::optional<OutputArray<AncestorNode>> shared_nodes_;  ///< If ranks share arrays. Indexed by state.
   CheckedLookup<const Lineage, OutputLayout, get_origin> lookup_;  ///< Otherwise.
-  Buffer<AncestorNode> fetched_nodes_;  ///< Starts with one for each request of the first level.
+  Buffer<std::uint32_t> shared_indexes_;  ///< Of the last result, unless those are its states.
+  Buffer<AncestorNode> fetched_nodes_;    ///< Starts with one for each request of the first level.
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

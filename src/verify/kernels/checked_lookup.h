@@ -5,7 +5,7 @@
 #include "verify/failure_propagation.h"
 #include "verify/kernels/keyed_hash.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// States that several lookups with the same layout request. The first of those plans for all.
 struct StateList {
@@ -17,12 +17,14 @@ struct StateList {
 inline constexpr std::uint32_t kUnselected = std::numeric_limits<std::uint32_t>::max();
 
 /// Like LookupPlan::find_minimums, which the refinement uses. Empty `arguments` stand for zeros.
-inline Buffer<std::uint32_t> find_request_arguments(const LookupPlan& plan,
-                                                    std::span<const std::uint32_t> arguments) {
-  Buffer<std::uint32_t> minimums(plan.get_requested_keys().size(), arguments.empty() ? 0 : kUnselected);
+template <typename Argument = std::uint32_t>
+Buffer<Argument> find_request_arguments(const LookupPlan& plan,
+                                        std::span<const std::type_identity_t<Argument>> arguments) {
+  Buffer<Argument> minimums(plan.get_requested_keys().size(),
+                            arguments.empty() ? 0 : std::numeric_limits<Argument>::max());
   const std::uint32_t* request = plan.get_request_indexes().data();
-  for (const std::uint32_t argument : arguments) {
-    std::uint32_t& minimum = minimums[*request++];
+  for (const Argument argument : arguments) {
+    Argument& minimum = minimums[*request++];
     minimum = std::min(minimum, argument);
   }
   return minimums;
@@ -31,10 +33,10 @@ inline Buffer<std::uint32_t> find_request_arguments(const LookupPlan& plan,
 /// Evaluates `kAnswer(element, argument)` where the element of a state is. If `kAnswer` modifies an element,
 /// that must be atomic and idempotent. Its lifetime has the requirements of RankService::call_ranks, and no
 /// function is collective.
-template <typename Value, typename Layout, auto kAnswer>
+template <typename Value, typename Layout, auto kAnswer, typename Argument = std::uint32_t>
 class CheckedLookup {
  public:
-  using Reply = std::invoke_result_t<decltype(kAnswer), Value&, std::uint32_t>;
+  using Reply = std::invoke_result_t<decltype(kAnswer), Value&, Argument>;
 
   /// `values` is like DistributedArray::get_memory, and `ranges` are the states of this rank.
   CheckedLookup(const Shard& shard, const Layout& layout, std::span<const Chunk> ranges,
@@ -62,8 +64,8 @@ class CheckedLookup {
   }
 
   /// `arguments` and the result are by request. Requires that the ranks do not share arrays.
-  Buffer<Reply> fetch_replies(const LookupPlan& plan, std::span<const std::uint32_t> arguments) const {
-    auto [replies, checksum] = service_.fetch_replies(plan, [&](StateId index, std::uint32_t request) {
+  Buffer<Reply> fetch_replies(const LookupPlan& plan, std::span<const Argument> arguments) const {
+    auto [replies, checksum] = service_.fetch_replies(plan, [&](LocalIndex index, std::uint32_t request) {
       return Query{index, arguments[request]};
     });
     const std::span<const StateId> keys = plan.get_requested_keys();
@@ -74,8 +76,7 @@ class CheckedLookup {
   }
 
   /// Like fetch_replies, but a request with the argument kUnselected is not sent, and its reply is zero.
-  Buffer<Reply> fetch_selected_replies(const LookupPlan& plan,
-                                       std::span<const std::uint32_t> arguments) const {
+  Buffer<Reply> fetch_selected_replies(const LookupPlan& plan, std::span<const Argument> arguments) const {
     const std::size_t selected_count = arguments.size() - std::ranges::count(arguments, kUnselected);
     if (selected_count == arguments.size()) return fetch_replies(plan, arguments);
     // The selection is unpredictable, so the loop writes each request, and may overwrite it.
@@ -84,14 +85,14 @@ class CheckedLookup {
       requests[count] = request;
       count += static_cast<std::uint32_t>(arguments[request] != kUnselected);
     }
-    const auto select_values = [&](std::span<const std::uint32_t> values) {
-      Buffer<std::uint32_t> selected(selected_count);
+    const auto select_values = [&]<typename Element>(std::span<const Element> values) {
+      Buffer<Element> selected(selected_count);
       for (std::size_t index = 0; index < selected_count; ++index) selected[index] = values[requests[index]];
       return selected;
     };
     const LookupPlan selection = plan_lookup(select_values(plan.get_requested_keys()));
     const Buffer<Reply> fetched =
-        fetch_replies(selection, find_request_arguments(selection, select_values(arguments)));
+        fetch_replies(selection, find_request_arguments<Argument>(selection, select_values(arguments)));
     Buffer<Reply> replies(arguments.size(), Reply{});
     for (std::size_t index = 0; index < selected_count; ++index)
       replies[requests[index]] = fetched[selection.get_request_indexes()[index]];
@@ -102,12 +103,12 @@ class CheckedLookup {
   /// the states and `arguments` from `first` on. A repeated state may get one answer, with the minimum of its
   /// arguments. With `omits_unselected`, the answer for kUnselected is arbitrary. The function refers to both
   /// spans.
-  auto query_states(const StateList& list, std::span<const std::uint32_t> arguments = {},
+  auto query_states(const StateList& list, std::span<const Argument> arguments = {},
                     bool omits_unselected = false) const {
     Buffer<Reply> fetched;
     if (!shares_arrays(shard_)) {
       const LookupPlan& plan = get_plan(list);
-      const Buffer<std::uint32_t> minimums = find_request_arguments(plan, arguments);
+      const Buffer<Argument> minimums = find_request_arguments<Argument>(plan, arguments);
       fetched = omits_unselected ? fetch_selected_replies(plan, minimums) : fetch_replies(plan, minimums);
     }
     return [=, values = values_.data(), fetched = std::move(fetched)](std::size_t first, std::size_t count,
@@ -129,17 +130,17 @@ class CheckedLookup {
 
  private:
   struct Query {
-    StateId index;  ///< In `values_`.
-    std::uint32_t argument;
+    std::uint32_t index;  ///< In `values_`.
+    std::conditional_t<sizeof(Argument) == sizeof(PackedId), PackedId, Argument> argument;
   };
 
   static constexpr std::size_t kDistance = 3 * kPrefetchDistance;
 
-  static std::uint64_t hash_reply(StateId state, std::uint32_t argument, const Reply& reply) {
-    return XXH3_64bits_withSeed(&reply, sizeof reply, mix_bits(join_words(argument, state)));
+  static std::uint64_t hash_reply(StateId state, Argument argument, const Reply& reply) {
+    return XXH3_64bits_withSeed(&reply, sizeof reply, mix_bits(fold_pair(argument, state)));
   }
 
-  static void gather_replies(auto* values, std::span<const StateId> indexes, Reply* replies, auto get_reply) {
+  static void gather_replies(auto* values, auto indexes, Reply* replies, auto get_reply) {
     for (std::size_t index = 0; index < indexes.size(); ++index) {
       if (index + kDistance < indexes.size()) prefetch_to_l2(&values[indexes[index + kDistance]]);
       replies[index] = get_reply(values[indexes[index]], index);
@@ -170,4 +171,4 @@ class CheckedLookup {
   LookupService<Query, Reply> service_;
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -10,10 +10,12 @@
 #include "verify/kernels/row_expander-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::verify::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 
 /// The target, its parent and its grandparent. Few signatures need a more distant ancestor.
 constexpr std::size_t kLevelCount = 3;
+
+constexpr std::uint32_t kNoNode = UINT32_MAX;
 
 /// The lanes of each word of TargetHashes.
 class HashLanes {
@@ -29,7 +31,7 @@ class HashLanes {
     for (std::size_t hash = 0; hash < kHashCount; ++hash) {
       const Blocks blocks = hash < std::tuple_size_v<decltype(TargetHashes::common)> ? older : newer;
       const auto add_products = [&](Blocks factors, const CoefficientGroup::Lanes& lanes) HWY_ATTR {
-        const auto coefficient = simd::BitCast(kTag, simd::Load(kSumTag, &lanes[lane / 2]));
+        const auto coefficient = simd::BitCast(kWordTag, simd::Load(kSumTag, &lanes[lane / 2]));
         sums_[hash] = simd::Add(sums_[hash], simd::MulEven(factors, coefficient));
       };
 #if HWY_TARGET == HWY_SCALAR
@@ -61,7 +63,7 @@ class CurrentRow {
   CurrentRow(const AncestorNode* nodes, std::uint32_t symbol_count)
       : nodes_(nodes), symbol_count_(symbol_count), groups_(hwy::DivCeil(symbol_count, kSymbolsPerMask)) {}
 
-  /// `old_indexes` are the `node_indexes` of the previous call, or all kNoState.
+  /// `old_indexes` are the `node_indexes` of the previous call, or all kNoNode.
   HWY_INLINE void set_targets(const std::uint32_t* node_indexes, const std::uint32_t* old_indexes) {
     node_indexes_ = node_indexes;
     visit_groups([&](Group& group, std::size_t first, std::uint32_t count) HWY_ATTR {
@@ -111,17 +113,17 @@ class CurrentRow {
   /// Calls `visit(group, first_symbol, count)`.
   template <typename Visit>
   HWY_INLINE void visit_groups(Visit visit) {
-    if constexpr (kIsNarrow) return visit(groups_[0], 0, symbol_count_);
+    if constexpr (kIsNarrow) return visit(groups_[0], 0, narrow_cast(symbol_count_));
     for (std::size_t first = 0; first < symbol_count_; first += kSymbolsPerMask)
       visit(groups_[first / kSymbolsPerMask], first,
-            std::min<std::size_t>(kSymbolsPerMask, symbol_count_ - first));
+            narrow_cast(std::min<std::size_t>(kSymbolsPerMask, symbol_count_ - first)));
   }
 
   HWY_INLINE void set_target(Group& group, std::size_t lane, const AncestorNode& target) const {
     const AncestorNode* node = &target;
     for (std::size_t level = 0; level < kLevelCount; ++level) {
       group.births[level][lane] = node->birth;
-      group.blocks[level][lane] = node->block;
+      group.blocks[level][lane] = narrow_cast(node->block);
       node = &nodes_[node->parent_index];
     }
   }
@@ -131,15 +133,16 @@ class CurrentRow {
     std::array<AncestorNode, kLevelCount> chain{target};
     for (std::size_t level = 1; level < kLevelCount; ++level)
       chain[level] = nodes_[chain[level - 1].parent_index];
-    for (std::size_t lane = 0; lane < count; lane += simd::Lanes(kTag)) {
+    for (std::size_t lane = 0; lane < count; lane += simd::Lanes(kWordTag)) {
       const auto bits = std::bit_cast<std::array<std::uint8_t, sizeof symbols>>(symbols >> lane);
-      const auto mask = simd::LoadMaskBits(kTag, bits.data());
+      const auto mask = simd::LoadMaskBits(kWordTag, bits.data());
       const auto blend_value = [&](std::uint32_t* vector, std::uint32_t value) HWY_ATTR {
-        simd::Store(simd::IfThenElse(mask, simd::Set(kTag, value), simd::Load(kTag, vector)), kTag, vector);
+        simd::Store(simd::IfThenElse(mask, simd::Set(kWordTag, value), simd::Load(kWordTag, vector)),
+                    kWordTag, vector);
       };
       for (std::size_t level = 0; level < kLevelCount; ++level) {
         blend_value(&group.births[level][lane], chain[level].birth);
-        blend_value(&group.blocks[level][lane], chain[level].block);
+        blend_value(&group.blocks[level][lane], narrow_cast(chain[level].block));
       }
     }
   }
@@ -149,18 +152,18 @@ class CurrentRow {
   static HWY_INLINE SymbolMask add_group(const Group& group, std::size_t count,
                                          const CoefficientGroup& coefficients, Birth birth,
                                          HashLanes& lanes) {
-    const auto limit = simd::Set(kTag, birth);
+    const auto limit = simd::Set(kWordTag, birth);
     SymbolMask distant = 0;
-    for (std::size_t lane = 0; lane < count; lane += simd::Lanes(kTag)) {
-      auto older = simd::Load(kTag, &group.blocks.back()[lane]);
+    for (std::size_t lane = 0; lane < count; lane += simd::Lanes(kWordTag)) {
+      auto older = simd::Load(kWordTag, &group.blocks.back()[lane]);
       auto newer = older;
       for (std::size_t level = kLevelCount - 1; level-- > 0;) {
-        const auto births = simd::Load(kTag, &group.births[level][lane]);
-        const auto blocks = simd::Load(kTag, &group.blocks[level][lane]);
+        const auto births = simd::Load(kWordTag, &group.births[level][lane]);
+        const auto blocks = simd::Load(kWordTag, &group.blocks[level][lane]);
         older = simd::IfThenElse(simd::Lt(births, limit), blocks, older);
         newer = simd::IfThenElse(simd::Gt(births, limit), newer, blocks);
       }
-      const auto is_near = simd::Lt(simd::Load(kTag, &group.births.back()[lane]), limit);
+      const auto is_near = simd::Lt(simd::Load(kWordTag, &group.births.back()[lane]), limit);
       lanes.add_blocks(simd::IfThenElseZero(is_near, older), simd::IfThenElseZero(is_near, newer),
                        coefficients, lane);
       distant |= convert_to_bits(simd::Not(is_near)) << lane;
@@ -174,7 +177,7 @@ class CurrentRow {
   std::vector<Group> groups_;
 };
 
-}  // namespace dfamin::verify::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #endif

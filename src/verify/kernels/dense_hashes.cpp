@@ -13,7 +13,7 @@
 #include "verify/kernels/current_row-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::verify::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 
 /// Expands rows of a piece in `order`, which has each reference before its uses, a window at a time. Of
 /// earlier windows it keeps only the rows that later ones refer to, so it touches a small fraction of the
@@ -28,7 +28,7 @@ class RowWindows {
         window_size_(window_size),
         last_uses_(rows.get_row_count()),
         addresses_(rows.get_row_count()),
-        window_values_((window_size + 1) * rows.symbol_count + kRowPadding, kNoState),
+        window_values_((window_size + 1) * rows.symbol_count + kRowPadding, kNoNode),
         kept_values_(order_.size() * rows.symbol_count + kRowPadding) {
     for (std::size_t position = 0; position < order_.size(); ++position)
       last_uses_[order_[position]] = last_uses_[rows.references[order_[position]]] = position;
@@ -54,7 +54,7 @@ class RowWindows {
     return window;
   }
 
-  /// Returns row `index` of the window. The previous row of `order`, or one of kNoState, precedes it in
+  /// Returns row `index` of the window. The previous row of `order`, or one of kNoNode, precedes it in
   /// memory.
   const std::uint32_t* get_values(std::size_t index) const {
     return &window_values_[(index + 1) * rows_.symbol_count];
@@ -62,7 +62,7 @@ class RowWindows {
 
  private:
   const PackedRows& rows_;
-  RowExpander expander_;
+  RowExpander<std::uint32_t> expander_;
   std::span<const std::uint16_t> order_;
   std::size_t window_size_;
   std::size_t end_ = 0;
@@ -128,11 +128,11 @@ void hash_rows(const SignaturePiece& piece, HashCoefficients& coefficients, Hash
                                                                                           consume);
 }
 
-}  // namespace dfamin::verify::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 HWY_EXPORT(hash_rows);
 
@@ -140,5 +140,5 @@ void TargetHasher::hash_dense_rows(const SignaturePiece& piece, HashConsumer con
   HWY_DYNAMIC_DISPATCH(hash_rows)(piece, coefficients_, consume);
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
 #endif

@@ -8,7 +8,7 @@
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::verify::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 
 using Words [[gnu::vector_size(sizeof(Trace))]] = TraceWord;
 /// Two consecutive rounds of all passes.
@@ -48,7 +48,7 @@ void sum_row_digits(const PackedRows& rows, const SymbolSet* sets, const std::ui
       const SymbolSet& set = sets[rows.patch_symbols[patch]];
       for (SymbolMask mask = set.mask; mask != 0;) {
         const auto get_symbol = [&] { return set.first_symbol + std::countr_zero(mask); };
-        const StateId old_patch = old_patches[get_symbol()];
+        const std::uint32_t old_patch = old_patches[get_symbol()];
         DigitSum coefficient = 0;
         for (; mask != 0 && old_patches[get_symbol()] == old_patch; mask &= mask - 1)
           coefficient += coefficients[get_symbol()];
@@ -61,11 +61,11 @@ void sum_row_digits(const PackedRows& rows, const SymbolSet* sets, const std::ui
   }
 }
 
-}  // namespace dfamin::verify::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 HWY_EXPORT(sum_row_digits);
 
@@ -84,5 +84,5 @@ std::span<const DigitSums> DigitSummer::sum_digits(const PackedRows& rows,
   return sums_;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
 #endif

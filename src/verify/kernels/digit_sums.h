@@ -1,9 +1,9 @@
 #pragma once
 
-#include "automaton/packed_rows.h"
 #include "automaton/trace.h"
+#include "rows/packed_rows.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// By pass. The words after the last pass are 0.
 using Trace = std::array<TraceWord, kMaxHashPassCount>;
@@ -27,4 +27,4 @@ class DigitSummer {
   Buffer<DigitSums> sums_;
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

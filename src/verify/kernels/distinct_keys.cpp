@@ -5,7 +5,7 @@
 #include "shard/lookup.h"
 #include "shard/range_reader.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 using Key = DistinctKeys::Key;
@@ -14,7 +14,7 @@ constexpr std::size_t kKeysPerSegment = (4 << 20) / sizeof(Key);
 /// A key's *fingerprint* is its lowest bits: enough that 1.5% to 3% of the keys of a rank share theirs.
 constexpr unsigned kSpareFingerprintBits = 5;
 /// For a bucket, and an index among two subblocks per state.
-constexpr unsigned kIndexBits = 4 + std::numeric_limits<StateId>::digits + 1;
+constexpr unsigned kIndexBits = 4 + std::numeric_limits<LocalCount>::digits + 1;
 constexpr unsigned kMaxFingerprintBits = 64 - kIndexBits;
 
 Rank choose_rank(const Shard& shard, Key key) {
@@ -137,13 +137,13 @@ bool DistinctKeys::search_slice(std::size_t slice, std::size_t slice_count, unsi
 }
 
 bool DistinctKeys::has_duplicate(std::uint64_t total_count, std::size_t slice_count) const {
-  const unsigned fingerprint_bits = std::min<unsigned>(
-      std::bit_width(total_count / slice_count / shard_.rank_count) + kSpareFingerprintBits,
-      kMaxFingerprintBits);
+  const unsigned fingerprint_bits =
+      std::min<unsigned>(get_bit_width(total_count / slice_count / shard_.rank_count) + kSpareFingerprintBits,
+                         kMaxFingerprintBits);
   bool has_equal = false;
   for (std::size_t slice = 0; slice < slice_count; ++slice)
     has_equal |= search_slice(slice, slice_count, fingerprint_bits);
   return has_equal;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

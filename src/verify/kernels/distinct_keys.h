@@ -4,7 +4,7 @@
 
 #include "shard/shard.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Tests whether uniformly distributed 128-bit keys, added on any rank, are pairwise distinct.
 class DistinctKeys {
@@ -54,4 +54,4 @@ class DistinctKeys {
   std::size_t saved_count_ = 0;
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

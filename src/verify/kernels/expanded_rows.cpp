@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "automaton/digest.h"
+#include "rows/row_digest.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "verify/kernels/expanded_rows.cpp"
@@ -13,10 +13,10 @@
 #include "verify/kernels/row_expander-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::verify::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 
-HWY_FLATTEN void expand_all_rows(const PackedRows& rows, const std::uint32_t* patch_values,
-                                 std::uint32_t* table) {
+template <typename Value>
+HWY_INLINE void expand_all_rows(const PackedRows& rows, const Value* patch_values, Value* table) {
   const RowExpander expander(rows, patch_values);
   const std::size_t row_size = 1 + rows.symbol_count;
   const std::span<const Label> labels = rows.labels;
@@ -27,19 +27,35 @@ HWY_FLATTEN void expand_all_rows(const PackedRows& rows, const std::uint32_t* pa
   }
 }
 
+HWY_FLATTEN void expand_ids(const PackedRows& rows, const StateId* patch_values, StateId* table) {
+  expand_all_rows(rows, patch_values, table);
+}
+
+HWY_FLATTEN void expand_indexes(const PackedRows& rows, const std::uint32_t* patch_values,
+                                std::uint32_t* table) {
+  expand_all_rows(rows, patch_values, table);
+}
+
 /// The coefficients and targets are aligned, and `count` is a multiple of kRowPadding.
-HWY_INLINE std::uint64_t sum_target_products(const std::uint32_t* coefficients, const StateId* targets,
-                                             std::size_t count) {
-  auto sums = simd::Zero(kSumTag);
-  for (std::size_t index = 0; index < count; index += simd::Lanes(kTag)) {
-    const auto left = simd::Load(kTag, coefficients + index);
-    const auto right = simd::Add(simd::Load(kTag, targets + index), simd::Set(kTag, 1));
-    sums = simd::Add(sums, simd::MulEven(left, right));
+template <typename Id>
+HWY_INLINE std::uint64_t sum_target_products(const Id* coefficients, const Id* targets, std::size_t count) {
+  if constexpr (std::same_as<Id, std::uint64_t>) {
+    std::uint64_t sum = 0;
+    for (std::size_t index = 0; index < count; ++index) sum += coefficients[index] * (targets[index] + 1);
+    return sum;
+  } else {
+    auto sums = simd::Zero(kSumTag);
+    for (std::size_t index = 0; index < count; index += simd::Lanes(kWordTag)) {
+      const auto left = simd::Load(kWordTag, coefficients + index);
+      const auto right = simd::Add(simd::Load(kWordTag, targets + index), simd::Set(kWordTag, 1));
+      sums = simd::Add(sums, simd::MulEven(left, right));
 #if HWY_TARGET != HWY_SCALAR
-    sums = simd::Add(sums, simd::MulEven(row_sums::shift_odd_lanes(left), row_sums::shift_odd_lanes(right)));
+      sums =
+          simd::Add(sums, simd::MulEven(row_sums::shift_odd_lanes(left), row_sums::shift_odd_lanes(right)));
 #endif
+    }
+    return row_sums::sum_lanes(sums);
   }
-  return row_sums::sum_lanes(sums);
 }
 
 /// Expands each row into a slot that is reused after its last reference, so the slots in use stay in the
@@ -47,9 +63,9 @@ HWY_INLINE std::uint64_t sum_target_products(const std::uint32_t* coefficients, 
 HWY_FLATTEN std::uint64_t checksum_in_slots(StateId first_state, const PackedRows& packed) {
   const std::size_t row_count = packed.get_row_count();
   const std::size_t stride = hwy::RoundUpTo(packed.symbol_count, kRowPadding);
-  const auto memory = hwy::AllocateAligned<std::uint32_t>((1 + row_count) * stride);
+  const auto memory = hwy::AllocateAligned<StateId>((1 + row_count) * stride);
   if (!memory) throw std::bad_alloc();
-  std::uint32_t* coefficients = memory.get();
+  StateId* coefficients = memory.get();
   StateId* slots = coefficients + stride;
   std::fill(std::copy_n(&kChecksumCoefficients[1], packed.symbol_count, coefficients), slots, 0);
 
@@ -82,13 +98,14 @@ HWY_FLATTEN std::uint64_t checksum_in_slots(StateId first_state, const PackedRow
   return checksum;
 }
 
-}  // namespace dfamin::verify::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-HWY_EXPORT(expand_all_rows);
+HWY_EXPORT(expand_ids);
+HWY_EXPORT(expand_indexes);
 HWY_EXPORT(checksum_in_slots);
 
 void decode_patch_symbols(const PackedRows& rows, Buffer<SymbolSet>& sets) {
@@ -101,24 +118,32 @@ void decode_patch_symbols(const PackedRows& rows, Buffer<SymbolSet>& sets) {
   sets.append(rows.symbol_sets);
 }
 
-void expand_table(const PackedRows& rows, std::span<const std::uint32_t> patch_values,
-                  Buffer<std::uint32_t>& table) {
+namespace {
+
+template <typename Value>
+Value* allocate_table(const PackedRows& rows, Buffer<Value>& table) {
   const std::size_t word_count = rows.get_row_count() * (1 + rows.symbol_count);
   table.clear();
   table.reserve(word_count + kRowPadding);
   table.resize(word_count);
-  HWY_DYNAMIC_DISPATCH(expand_all_rows)(rows, patch_values.data(), table.data());
+  return table.data();
+}
+
+}  // namespace
+
+void expand_table(const PackedRows& rows, std::span<const StateId> patch_values, Buffer<StateId>& table) {
+  HWY_DYNAMIC_DISPATCH(expand_ids)(rows, patch_values.data(), allocate_table(rows, table));
 }
 
 void expand_patch_indexes(const PackedRows& rows, Buffer<std::uint32_t>& table) {
   Buffer<std::uint32_t> indexes(rows.patch_targets.size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  expand_table(rows, indexes, table);
+  HWY_DYNAMIC_DISPATCH(expand_indexes)(rows, indexes.data(), allocate_table(rows, table));
 }
 
 std::uint64_t checksum_packed_rows(StateId first_state, const PackedRows& packed) {
   return HWY_DYNAMIC_DISPATCH(checksum_in_slots)(first_state, packed);
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
 #endif

@@ -6,7 +6,7 @@
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::verify::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 
 /// The rounds of one row depend on each other, so the inner loops run over rows. The compiler vectorizes
 /// them.
@@ -37,11 +37,11 @@ void compute_traces(const TraceCertificate& certificate, std::span<const Label> 
   }
 }
 
-}  // namespace dfamin::verify::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 HWY_EXPORT(compute_traces);
 
@@ -52,5 +52,5 @@ Buffer<Trace> compute_expected_traces(const TraceCertificate& certificate, std::
   return expected;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
 #endif

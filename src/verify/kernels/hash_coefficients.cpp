@@ -1,6 +1,6 @@
 #include "verify/kernels/hash_coefficients.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 HashCoefficients::HashCoefficients(std::uint64_t seed, std::uint32_t symbol_count)
     : groups_((symbol_count + kSymbolsPerMask - 1) / kSymbolsPerMask),
@@ -30,4 +30,4 @@ void HashCoefficients::sum_coefficients(SymbolSet symbols, CachedSet& entry) con
   entry = {symbols, sums};
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

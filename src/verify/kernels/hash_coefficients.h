@@ -9,7 +9,7 @@
 #include "verify/kernels/ancestry.h"
 #include "verify/kernels/row_edges.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Hashes of the targets of one subblock of a split of round r. Each word has its own coefficients.
 struct TargetHashes {
@@ -72,4 +72,4 @@ class HashCoefficients {
   std::vector<CachedSet> cache_;  ///< Direct-mapped.
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 constexpr int kMaxGroupCountBits = 19;
@@ -29,7 +29,7 @@ std::uint64_t get_max_cold_count(const Shard& shard, unsigned group_bits) {
 HotParents::HotParents(const Context& context)
     : shard_(context.shard),
       group_bits_(std::max(static_cast<int>(shard_.chunk_bits),
-                           static_cast<int>(std::bit_width(shard_.shape.state_count)) - kMaxGroupCountBits)),
+                           static_cast<int>(get_bit_width(shard_.shape.state_count)) - kMaxGroupCountBits)),
       split_counts_((context.layout.get_shape().state_count >> group_bits_) + 1, 0),
       is_hot_(split_counts_.size()) {}
 
@@ -61,9 +61,10 @@ void HotParents::find_hot_groups() {
 Rank HotParents::find_holder(StateId parent, std::uint32_t round) const {
   const GroupCount* group =
       std::ranges::lower_bound(hot_groups_, parent >> group_bits_, {}, &GroupCount::group);
-  const std::uint64_t offset = offsets_[group - hot_groups_.begin()] +
-                               mix_bits(std::uint64_t{parent} << 32 | round) % group->split_count;
-  return shard_.placement.get_shares().find_owner((offset << 32) / offsets_.back(), 32);
+  const std::uint64_t offset =
+      offsets_[group - hot_groups_.begin()] + mix_bits(fold_pair(parent, round)) % group->split_count;
+  return shard_.placement.get_shares().find_owner(
+      static_cast<std::uint64_t>((DoubleId{offset} << 32) / offsets_.back()), 32);
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

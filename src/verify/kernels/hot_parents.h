@@ -4,7 +4,7 @@
 
 #include "verify/context.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Divides the output states into *groups* of consecutive ones. The states of a group are *hot* if they
 /// together have many splits.
@@ -30,15 +30,15 @@ class HotParents {
  private:
   struct GroupCount {
     std::uint32_t group;
-    std::uint32_t split_count;
+    PackedId split_count;
   };
 
   const Shard& shard_;
   unsigned group_bits_;
-  Buffer<std::uint32_t> split_counts_;  ///< By group.
-  std::vector<bool> is_hot_;            ///< By group.
-  Buffer<GroupCount> hot_groups_;       ///< Ascending.
-  Buffer<std::uint64_t> offsets_{0};    ///< The prefix sums of their counts.
+  Buffer<StateCount> split_counts_;   ///< By group.
+  std::vector<bool> is_hot_;          ///< By group.
+  Buffer<GroupCount> hot_groups_;     ///< Ascending.
+  Buffer<std::uint64_t> offsets_{0};  ///< The prefix sums of their counts.
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <cstring>
+
+#include "rows/ids.h"
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -7,15 +11,25 @@
 #include <concepts>
 #include <cstdint>
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-std::uint64_t hash_to_64_bits(std::uint64_t seed, std::same_as<std::uint64_t> auto... words) {
-  const std::array input{words...};
+template <typename Word>
+concept HashWord = std::same_as<Word, std::uint64_t> || std::same_as<Word, Uint128>;
+
+auto concatenate_words(HashWord auto... words) {
+  std::array<std::uint64_t, (sizeof words + ...) / sizeof(std::uint64_t)> input;
+  std::size_t size = 0;
+  ((std::memcpy(&input[size], &words, sizeof words), size += sizeof words / sizeof(std::uint64_t)), ...);
+  return input;
+}
+
+std::uint64_t hash_to_64_bits(std::uint64_t seed, HashWord auto... words) {
+  const auto input = concatenate_words(words...);
   return XXH3_64bits_withSeed(input.data(), sizeof input, seed);
 }
 
-XXH128_hash_t hash_to_128_bits(std::uint64_t seed, std::same_as<std::uint64_t> auto... words) {
-  const std::array input{words...};
+XXH128_hash_t hash_to_128_bits(std::uint64_t seed, HashWord auto... words) {
+  const auto input = concatenate_words(words...);
   return XXH3_128bits_withSeed(input.data(), sizeof input, seed);
 }
 
@@ -23,4 +37,4 @@ constexpr std::uint64_t join_words(std::uint32_t upper, std::uint32_t lower) {
   return std::uint64_t{upper} << 32 | lower;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -11,18 +11,18 @@
 #include "verify/kernels/row_expander-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::verify::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 
 /// Writes the rows `selected` to `table`. Takes the output row in place of a reference that is not
 /// selected.
 HWY_FLATTEN void expand_selected_rows(const MappedPiece& input, const OutputPiece& output,
-                                      std::span<const std::uint32_t> selected, std::uint32_t* table) {
+                                      std::span<const std::uint32_t> selected, StateId* table) {
   const PackedRows& rows = input.rows;
   const RowExpander expander(rows, input.patch_targets.data());
   Buffer<const StateId*> expanded(rows.get_row_count(), nullptr);
   for (const std::uint32_t row : selected) {
     expanded[row] = table;
-    const std::uint32_t* reference = expanded[rows.references[row]];
+    const StateId* reference = expanded[rows.references[row]];
     if (reference == nullptr) reference = output.get_row(input.output_states[rows.references[row]]);
     table[0] = rows.labels[row];
     expander.expand_row(row, reference + 1, table + 1);
@@ -30,11 +30,11 @@ HWY_FLATTEN void expand_selected_rows(const MappedPiece& input, const OutputPiec
   }
 }
 
-}  // namespace dfamin::verify::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 HWY_EXPORT(expand_selected_rows);
@@ -112,7 +112,7 @@ void MappedRows::select_expanded_rows(const MappedPiece& input, const OutputPiec
       continue;
     }
     do {
-      expanded_rows_.push_back(row++);
+      expanded_rows_.push_back(narrow_cast(row++));
     } while (row < end_row);
   }
 }
@@ -130,5 +130,5 @@ std::span<const MemberRow> MappedRows::expand_rows(const MappedPiece& input, con
   return members_;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
 #endif

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "automaton/packed_rows.h"
+#include "rows/packed_rows.h"
 #include "shard/shard.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// A piece of the input under the state map.
 struct MappedPiece {
@@ -16,9 +16,9 @@ struct MappedPiece {
 struct OutputPiece {
   Chunk range;
   std::shared_ptr<const PackedRows> packed;  ///< Meaningless if `range` is empty.
-  Buffer<std::uint32_t> table;               ///< The result of expand_table.
+  Buffer<StateId> table;                     ///< The result of expand_table.
 
-  const std::uint32_t* get_row(StateId state) const {
+  const StateId* get_row(StateId state) const {
     return &table[(state - range.first_state) * (std::size_t{1} + packed->symbol_count)];
   }
 };
@@ -26,7 +26,7 @@ struct OutputPiece {
 /// A row that must equal the row of `output_state`.
 struct MemberRow {
   StateId output_state;
-  const std::uint32_t* words;  ///< The label, then the output state of each target.
+  const StateId* words;  ///< The label, then the output state of each target.
 };
 
 /// Expands those input rows that have to be compared with their output rows target by target.
@@ -48,8 +48,8 @@ class MappedRows {
   Buffer<SymbolSet> output_sets_;
   std::uint16_t last_common_symbol_ = 0;  ///< The two lists of sets agree up to this index.
   Buffer<std::uint32_t> expanded_rows_;
-  Buffer<std::uint32_t> table_;  ///< The words of `expanded_rows_`.
+  Buffer<StateId> table_;  ///< The words of `expanded_rows_`.
   Buffer<MemberRow> members_;
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

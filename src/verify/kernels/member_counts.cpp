@@ -1,6 +1,6 @@
 #include "verify/kernels/member_counts.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// For the plan, the message and its copies.
@@ -8,7 +8,7 @@ constexpr std::size_t kBytesPerMember = 48;
 
 struct MemberCount {
   LocalIndex index;
-  StateId count;
+  LocalCount count;
 };
 
 /// Returns the output state of each distant member in `chunks`.
@@ -31,7 +31,7 @@ Buffer<StateId> list_distant_members(const Context& context, std::span<const Chu
 Outbox<MemberCount> count_members(const Context& context, std::span<const StateId> output_states) {
   const LookupPlan plan(context.shard.rank_count, output_states,
                         [&](StateId state) { return context.layout.locate_state(state); });
-  Buffer<StateId> counts(plan.get_requested_keys().size(), 0);
+  Buffer<LocalCount> counts(plan.get_requested_keys().size(), 0);
   for (const std::uint32_t request : plan.get_request_indexes()) ++counts[request];
   return plan.make_messages([&](LocalIndex index, std::uint32_t request) {
     return MemberCount{index, counts[request]};
@@ -53,4 +53,4 @@ Buffer<StateId> count_distant_members(const Context& context, std::span<const St
   return counts;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

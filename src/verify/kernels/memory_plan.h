@@ -2,7 +2,7 @@
 
 #include "shard/shard.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// How a rank uses the memory that the checks do not need. It may differ between ranks.
 struct MemoryPlan {
@@ -33,4 +33,4 @@ inline MemoryPlan plan_memory(const Shard& shard, std::size_t batch_bytes) {
   return {batch_bytes + extra_batch_bytes, retention_bytes, read_ahead_bytes, stolen_key_count};
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

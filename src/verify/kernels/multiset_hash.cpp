@@ -10,20 +10,20 @@
 #define HWY_TARGET_INCLUDE "verify/kernels/multiset_hash.cpp"
 #include <hwy/foreach_target.h>
 
-#include "automaton/row_sums-inl.h"
+#include "rows/row_sums-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE {
 
-/// Writes three `sums`, each with its own `symbol_count` `coefficients`.
-void sum_row_targets(const StateId* targets, std::size_t symbol_count, const std::uint32_t* coefficients,
+/// Writes three `sums`, each with its own `coefficients` for the `word_count` 32-bit words of `targets`.
+void sum_row_targets(const StateId* targets, std::size_t word_count, const std::uint32_t* coefficients,
                      std::span<std::uint64_t, 3> sums) {
   std::array lanes{simd::Zero(kSumTag), simd::Zero(kSumTag), simd::Zero(kSumTag)};
-  const std::size_t vector_end = symbol_count - symbol_count % simd::Lanes(kTag);
-  for (std::size_t symbol = 0; symbol < vector_end; symbol += simd::Lanes(kTag)) {
-    const auto values = simd::LoadU(kTag, targets + symbol);
+  const std::size_t vector_end = word_count - word_count % simd::Lanes(kWordTag);
+  for (std::size_t word = 0; word < vector_end; word += simd::Lanes(kWordTag)) {
+    const auto values = simd::LoadU(kWordTag, reinterpret_cast<const std::uint32_t*>(targets) + word);
     for (std::size_t sum = 0; sum < sums.size(); ++sum) {
-      const auto factors = simd::LoadU(kTag, coefficients + sum * symbol_count + symbol);
+      const auto factors = simd::LoadU(kWordTag, coefficients + sum * word_count + word);
       lanes[sum] = simd::Add(lanes[sum], simd::MulEven(factors, values));
 #if HWY_TARGET != HWY_SCALAR
       lanes[sum] = simd::Add(lanes[sum], simd::MulEven(shift_odd_lanes(factors), shift_odd_lanes(values)));
@@ -31,17 +31,17 @@ void sum_row_targets(const StateId* targets, std::size_t symbol_count, const std
     }
   }
   for (std::size_t sum = 0; sum < sums.size(); ++sum) sums[sum] = sum_lanes(lanes[sum]);
-  for (std::size_t symbol = vector_end; symbol < symbol_count; ++symbol) {
+  for (std::size_t word = vector_end; word < word_count; ++word) {
     for (std::size_t sum = 0; sum < sums.size(); ++sum)
-      sums[sum] += std::uint64_t{coefficients[sum * symbol_count + symbol]} * targets[symbol];
+      sums[sum] += std::uint64_t{coefficients[sum * word_count + word]} * get_id_word(targets, word);
   }
 }
 
-}  // namespace dfamin::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 HWY_EXPORT(sum_row_targets);
 
@@ -78,7 +78,7 @@ MultisetKey draw_multiset_key(std::uint32_t symbol_count) {
 }
 
 std::size_t MultisetHasher::get_key_size(std::uint32_t symbol_count) {
-  return sizeof points_ + kSumCount * symbol_count * sizeof(std::uint32_t);
+  return sizeof points_ + kSumCount * symbol_count * sizeof(StateId);
 }
 
 MultisetHasher::MultisetHasher(const MultisetKey& key)
@@ -106,24 +106,26 @@ MultisetHash MultisetHasher::hash_row(StateId state, Label label, const StateId*
   std::array<std::uint64_t, kSumCount> sums;
   HWY_DYNAMIC_DISPATCH(sum_row_targets)
   (targets, symbol_coefficients_.size() / kSumCount, symbol_coefficients_.data(), sums);
-  std::array<std::uint32_t, kMaxWordCount> words{state, label};
+  std::array<std::uint32_t, kMaxWordCount> words{};
+  for (std::size_t word = 0; word < kWordsPerId; ++word) words[word] = get_id_word(&state, word);
+  words[kWordsPerId] = label;
   for (std::size_t index = 0; index < kSumCount; ++index) {
-    words[2 + 2 * index] = sums[index];
-    words[3 + 2 * index] = sums[index] >> 32;
+    words[kWordsPerId + 1 + 2 * index] = get_low_bits(sums[index]);
+    words[kWordsPerId + 2 + 2 * index] = get_low_bits(sums[index] >> 32);
   }
   return hash_element(words);
 }
 
-void MultisetHasher::add_rows(std::span<const StateId> states, std::span<const std::uint32_t> table,
+void MultisetHasher::add_rows(std::span<const StateId> states, std::span<const StateId> table,
                               MultisetHash& hash) const {
-  const std::size_t row_size = 1 + symbol_coefficients_.size() / kSumCount;
+  const std::size_t row_size = 1 + symbol_coefficients_.size() / kSumCount / kWordsPerId;
   for (std::size_t row = 0; row < states.size(); ++row)
     add_table_row(states[row], &table[row * row_size], /*count=*/1, hash);
 }
 
-void MultisetHasher::add_table_row(StateId state, const std::uint32_t* row, StateId count,
+void MultisetHasher::add_table_row(StateId state, const StateId* row, StateCount count,
                                    MultisetHash& hash) const {
-  for (MultisetHash power = hash_row(state, row[0], row + 1);; power = power + power) {
+  for (MultisetHash power = hash_row(state, narrow_cast<Label>(row[0]), row + 1);; power = power + power) {
     if (count % 2 == 1) hash = hash + power;
     count /= 2;
     if (count == 0) return;
@@ -133,9 +135,10 @@ void MultisetHasher::add_table_row(StateId state, const std::uint32_t* row, Stat
 void MultisetHasher::add_pairs(std::span<const StateId> states, std::span<const StateId> values,
                                MultisetHash& hash) const {
   for (std::size_t index = 0; index < states.size(); ++index)
-    hash = hash + hash_element(std::array{states[index], values[index]});
+    hash = hash + hash_element(std::bit_cast<std::array<std::uint32_t, 2 * kWordsPerId>>(
+                      std::array{states[index], values[index]}));
 }
 
 }  // namespace verify
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
 #endif

@@ -5,7 +5,7 @@
 
 #include "shard/shard.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// The values of one polynomial at independent points, modulo the prime 2^61 - 1. The polynomial has one
 /// linear factor per element.
@@ -33,11 +33,10 @@ class MultisetHasher {
   MultisetHasher(Communicator& communicator, std::uint32_t symbol_count);
 
   /// Adds the element (state, label, targets) for each row of `table`, a result of expand_table.
-  void add_rows(std::span<const StateId> states, std::span<const std::uint32_t> table,
-                MultisetHash& hash) const;
+  void add_rows(std::span<const StateId> states, std::span<const StateId> table, MultisetHash& hash) const;
 
   /// Adds the same element `count` times, for a `row` that is a label followed by the targets.
-  void add_table_row(StateId state, const std::uint32_t* row, StateId count, MultisetHash& hash) const;
+  void add_table_row(StateId state, const StateId* row, StateCount count, MultisetHash& hash) const;
 
   /// Adds the elements (`states[i]`, `values[i]`).
   void add_pairs(std::span<const StateId> states, std::span<const StateId> values, MultisetHash& hash) const;
@@ -45,7 +44,7 @@ class MultisetHasher {
  private:
   /// The targets of a row are reduced to this many 64-bit sums.
   static constexpr std::size_t kSumCount = 3;
-  static constexpr std::size_t kMaxWordCount = 2 + 2 * kSumCount;
+  static constexpr std::size_t kMaxWordCount = kWordsPerId + 1 + 2 * kSumCount;
 
   /// An element's factor is `constant` plus the sum of its 32-bit words times the `coefficients`.
   struct Point {
@@ -58,7 +57,7 @@ class MultisetHasher {
   MultisetHash hash_row(StateId state, Label label, const StateId* targets) const;
 
   std::array<Point, MultisetHash::kPointCount> points_;
-  Buffer<std::uint32_t> symbol_coefficients_;  ///< For each sum, one per symbol.
+  Buffer<std::uint32_t> symbol_coefficients_;  ///< For each sum, one per 32-bit word of the targets.
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,6 +1,6 @@
 #include "verify/kernels/output_layout.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_map)
     : shape_{.symbol_count = shard.shape.symbol_count} {
@@ -14,11 +14,13 @@ OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_ma
   Outbox<StateId> ends(shard.rank_count, own_ends);
   ends = exchange_records(shard.communicator, ends).messages;
 
-  std::vector<StateId> owned_counts(shard.rank_count);
-  StateId& state_count = shape_.state_count;
+  std::vector<LocalCount> owned_counts(shard.rank_count);
+  StateCount state_count = 0;
   for (std::uint32_t chunk = 0; chunk < shard.placement.get_chunk_count(); ++chunk) {
-    const auto [rank, index] = shard.placement.locate_state(chunk << shard.chunk_bits);
-    const StateId new_count = std::max(state_count, ends[rank][index >> shard.chunk_bits]) - state_count;
+    const auto [rank, index] = shard.placement.locate_state(shard.placement.get_first_state(chunk));
+    // A greater count is as wrong as this one, which check_numbering rejects.
+    const LocalCount new_count =
+        saturate_to_32_bits(std::max(state_count, ends[rank][index >> shard.chunk_bits]) - state_count);
     const LocalIndex first_index(owned_counts[rank]);
     if (rank == shard.rank) ranges_.push_back({state_count, new_count, first_index});
     if (new_count > 0 && (runs_.empty() || runs_.back().location.rank != rank))
@@ -26,9 +28,10 @@ OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_ma
     owned_counts[rank] += new_count;
     state_count += new_count;
   }
+  shape_.state_count = state_count;
   local_count_ = owned_counts[shard.rank];
 
-  bucket_bits_ = std::bit_width(state_count / runs_.size() / 8);
+  bucket_bits_ = get_bit_width(state_count / runs_.size() / 8);
   std::uint32_t run_count = 0;
   for (std::uint64_t bucket = 0; bucket <= (std::uint64_t{state_count} >> bucket_bits_) + 1; ++bucket) {
     while (run_count < runs_.size() && runs_[run_count].first_state < bucket << bucket_bits_) ++run_count;
@@ -36,4 +39,4 @@ OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_ma
   }
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

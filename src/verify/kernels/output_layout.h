@@ -2,7 +2,7 @@
 
 #include "shard/shard.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Assigns the output states to the ranks. The *representative* of an output state is its smallest member. A
 /// rank owns the output states whose representatives it owns, and their local indexes ascend with them.
@@ -14,14 +14,14 @@ class OutputLayout {
 
   /// Without the start state.
   const Shape& get_shape() const { return shape_; }
-  StateId get_local_count() const { return local_count_; }
+  LocalCount get_local_count() const { return local_count_; }
 
   /// For each of Shard::chunks, its possibly empty range of output states.
   const std::vector<Chunk>& get_ranges() const { return ranges_; }
 
   /// Requires that `output_state` is below the `state_count` of get_shape().
-  StateLocation locate_state(StateId output_state) const {
-    const std::uint32_t* bucket = &bucket_runs_[std::uint64_t{output_state} >> bucket_bits_];
+  StateLocation locate_state(StateNumber output_state) const {
+    const std::uint32_t* bucket = &bucket_runs_[output_state >> bucket_bits_];
     const Run& run = std::ranges::upper_bound(runs_.data() + bucket[0], runs_.data() + bucket[1],
                                               output_state, {}, &Run::first_state)[-1];
     return {run.location.rank, LocalIndex(run.location.index + (output_state - run.first_state))};
@@ -35,11 +35,11 @@ class OutputLayout {
   };
 
   Shape shape_;
-  StateId local_count_ = 0;
+  LocalCount local_count_ = 0;
   std::vector<Chunk> ranges_;
   Buffer<Run> runs_;  ///< Ascending.
   unsigned bucket_bits_ = 0;
   Buffer<std::uint32_t> bucket_runs_;  ///< Element b counts the runs that start below `b << bucket_bits_`.
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

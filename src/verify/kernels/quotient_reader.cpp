@@ -2,7 +2,7 @@
 
 #include "verify/failure_propagation.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// Checks that `found` has exactly one piece for each non-empty range of output states.
@@ -23,10 +23,10 @@ Buffer<std::uint16_t> list_representative_offsets(const Shard& shard, const Outp
   Buffer<std::uint16_t> offsets(layout.get_local_count() + 1);
   for (const Chunk& chunk : shard.chunks) {
     const Chunk& range = layout.get_ranges()[chunk.first_index >> shard.chunk_bits];
-    StateId count = 0;
-    for (StateId row = 0; row < chunk.state_count; ++row) {
+    LocalCount count = 0;
+    for (RowOffset row = 0; row < chunk.state_count; ++row) {
       offsets[range.first_index + count] = row;
-      count += static_cast<StateId>(state_map[chunk.first_index + row] == range.first_state + count);
+      count += static_cast<LocalCount>(state_map[chunk.first_index + row] == range.first_state + count);
     }
   }
   return offsets;
@@ -55,9 +55,9 @@ QuotientReader::QuotientReader(const Shard& shard, const OutputLayout& layout, c
   for (const JumpCertificate& jump : quotient.jumps) datasets.push_back(&jump.records);
 
   // The last owner rejects a piece beyond the last state.
-  auto found = distribute_pieces(shard, datasets, [&](std::size_t index, StateId state) {
+  auto found = distribute_pieces(shard, datasets, [&](std::size_t index, StateNumber state) {
     return is_by_input_state(index)
-               ? shard.placement.locate_state(std::min(state, shard.shape.state_count - 1)).rank
+               ? shard.placement.locate_state(std::min<StateNumber>(state, shard.shape.state_count - 1)).rank
                : layout.locate_state(std::min(state, layout.get_shape().state_count - 1)).rank;
   });
   for (std::size_t index = 0; index < datasets.size(); ++index) {
@@ -95,4 +95,4 @@ const QuotientReader::Column& QuotientReader::take_column(const Dataset& dataset
   return column;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -8,7 +8,7 @@
 #include "verify/kernels/output_layout.h"
 #include "verify/verify.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// Locates the output rows and the columns of the minimality certificate together, and reads those columns
 /// ahead of their checks.
@@ -41,12 +41,12 @@ class QuotientReader {
     Buffer<Record> records;
     for (std::size_t chunk = 0; chunk < shard_.chunks.size(); ++chunk) {
       const Chunk& range = layout_.get_ranges()[chunk];
-      const StateId stored_count = (column.is_by_input_state ? shard_.chunks[chunk] : range).state_count;
+      const StateCount stored_count = (column.is_by_input_state ? shard_.chunks[chunk] : range).state_count;
       for (records.clear(); records.size() < stored_count; ++piece) {
         records.append(decode_column_piece(*piece, reader_->read_next().bytes, sizeof(Record))
                            .template reinterpret_as<Record>());
       }
-      for (StateId row = 0; column.is_by_input_state && row < range.state_count; ++row)
+      for (RowOffset row = 0; column.is_by_input_state && row < range.state_count; ++row)
         records[row] = records[representative_offsets_[range.first_index + row]];
       if (range.state_count != 0) visit(range, std::span<const Record>(records).first(range.state_count));
     }
@@ -64,12 +64,12 @@ class QuotientReader {
   const Shard& shard_;
   const OutputLayout& layout_;
   std::size_t batch_bytes_;
-  MemoryPlan memory_;                             ///< Less what retain_rows has used.
-  Buffer<std::uint16_t> representative_offsets_;  ///< In its chunk, for each local output state.
-  std::map<StateId, TaskPiece> output_pieces_;    ///< By first state.
+  MemoryPlan memory_;                               ///< Less what retain_rows has used.
+  Buffer<std::uint16_t> representative_offsets_;    ///< In its chunk, for each local output state.
+  std::map<StateNumber, TaskPiece> output_pieces_;  ///< By first state.
   std::vector<Column> columns_;
   std::size_t next_column_ = 0;
   std::optional<RangeReader> reader_;  ///< Of the pieces of all `columns_`.
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

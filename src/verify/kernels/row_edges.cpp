@@ -2,7 +2,7 @@
 
 #include "verify/kernels/expanded_rows.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// `kIsNarrow` means that one SymbolMask covers a row.
 template <bool kIsNarrow>
@@ -16,7 +16,7 @@ RowEdge* RowEdges::append_row(const PackedRows& rows, std::size_t row, RowEdge* 
   for (std::uint32_t patch = rows.patch_offsets[row]; patch < end_patch; ++patch) {
     const SymbolSet set = sets_[rows.patch_symbols[patch]];
     get_patched(set.first_symbol) |= set.mask;
-    *end++ = {set.mask, static_cast<std::uint32_t>(set.first_symbol), patch};
+    *end++ = {set.mask, narrow_cast(set.first_symbol), patch};
   }
   if (rows.references[row] == row) return end;
   for (RowEdge edge : get_edges(rows.references[row])) {
@@ -38,17 +38,20 @@ bool RowEdges::list_edges(const PackedRows& rows, std::size_t max_mean_count) {
     if (edges_.size() <= count + rows.symbol_count) edges_.resize(2 * (count + rows.symbol_count));
     const RowEdge* end = rows.symbol_count <= kSymbolsPerMask ? append_row<true>(rows, row, &edges_[count])
                                                               : append_row<false>(rows, row, &edges_[count]);
-    offsets_[row + 1] = count = end - edges_.data();
+    offsets_[row + 1] = narrow_cast(count = end - edges_.data());
   }
   return true;
 }
 
-void spread_row_values(const PackedRows& rows, std::span<const std::uint32_t> row_values,
-                       std::span<std::uint32_t> patch_values) {
-  // Patch counts are unpredictable, so each row writes whole groups, and later rows overwrite the excess.
+namespace {
+
+template <typename Value>
+void spread_values(const PackedRows& rows, std::span<const Value> row_values,
+                   std::span<Value> patch_values) {  // Patch counts are unpredictable, so each row writes
+                                                     // whole groups, and later rows overwrite the excess.
   constexpr std::size_t kGroupSize = 16;
   for (std::size_t row = 0; row < row_values.size(); ++row) {
-    const std::uint32_t value = row_values[row];
+    const Value value = row_values[row];
     const std::size_t end = rows.patch_offsets[row + 1];
     std::size_t patch = rows.patch_offsets[row];
     if (end + kGroupSize > patch_values.size()) {
@@ -62,13 +65,20 @@ void spread_row_values(const PackedRows& rows, std::span<const std::uint32_t> ro
   }
 }
 
-void find_patch_minimums(const PackedRows& rows, std::span<const std::uint32_t> row_values,
-                         std::span<std::uint32_t> patch_values) {
-  spread_row_values(rows, row_values, patch_values);
+}  // namespace
+
+void spread_row_values(const PackedRows& rows, std::span<const std::uint32_t> row_values,
+                       std::span<std::uint32_t> patch_values) {
+  spread_values(rows, row_values, patch_values);
+}
+
+void find_patch_minimums(const PackedRows& rows, std::span<const SearchDepth> row_values,
+                         std::span<SearchDepth> patch_values) {
+  spread_values(rows, row_values, patch_values);
   // A row can lower an inherited patch only if its value is below that of its reference.
   Buffer<std::uint32_t> table;
   for (std::size_t row = 0; row < row_values.size(); ++row) {
-    const std::uint32_t value = row_values[row];
+    const SearchDepth value = row_values[row];
     if (value >= row_values[rows.references[row]]) continue;
     if (table.empty()) expand_patch_indexes(rows, table);
     const std::size_t row_size = 1 + rows.symbol_count;
@@ -77,4 +87,4 @@ void find_patch_minimums(const PackedRows& rows, std::span<const std::uint32_t> 
   }
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

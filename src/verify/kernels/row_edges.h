@@ -1,9 +1,9 @@
 // Views of packed rows that take less work than their dense form.
 #pragma once
 
-#include "automaton/packed_rows.h"
+#include "rows/packed_rows.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// The transitions that a row has from one patch, which is its own or inherited.
 struct RowEdge {
@@ -33,11 +33,11 @@ class RowEdges {
 };
 
 /// Sets each patch's element of `patch_values` to the lowest of `row_values` among the rows that contain it.
-void find_patch_minimums(const PackedRows& rows, std::span<const std::uint32_t> row_values,
-                         std::span<std::uint32_t> patch_values);
+void find_patch_minimums(const PackedRows& rows, std::span<const SearchDepth> row_values,
+                         std::span<SearchDepth> patch_values);
 
 /// Sets each patch's element of `patch_values` to its row's element of `row_values`.
 void spread_row_values(const PackedRows& rows, std::span<const std::uint32_t> row_values,
                        std::span<std::uint32_t> patch_values);
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,4 +1,4 @@
-// The verifier's vector operations on rows. They repeat some of automaton/ on purpose: a fault in a shared
+// The verifier's vector operations on rows. They repeat some of rows/ on purpose: a fault in a shared
 // kernel would change the result and its check alike.
 
 // Highway's per-target include guard.
@@ -9,21 +9,21 @@
 #define DFAMIN_ROW_EXPANDER_INL_H
 #endif
 
-#include "automaton/packed_rows.h"
-#include "automaton/row_sums-inl.h"
+#include "rows/packed_rows.h"
+#include "rows/row_sums-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace dfamin::verify::HWY_NAMESPACE {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 
 namespace simd = hwy::HWY_NAMESPACE;
-using dfamin::HWY_NAMESPACE::kSumTag;
-using dfamin::HWY_NAMESPACE::kTag;
-namespace row_sums = dfamin::HWY_NAMESPACE;
+namespace row_sums = dfamin::DFAMIN_ID_NAMESPACE::HWY_NAMESPACE;
+using row_sums::kSumTag;
+using row_sums::kWordTag;
 
-HWY_INLINE SymbolMask convert_to_bits(simd::Mask<decltype(kTag)> mask) {
+HWY_INLINE SymbolMask convert_to_bits(simd::Mask<decltype(kWordTag)> mask) {
   std::array<std::uint8_t, sizeof(SymbolMask)> bytes{};
-  simd::StoreMaskBits(kTag, mask, bytes.data());
-  return simd::MaxLanes(kTag) > 8 ? bytes[0] | bytes[1] << 8 : bytes[0];
+  simd::StoreMaskBits(kWordTag, mask, bytes.data());
+  return simd::MaxLanes(kWordTag) > 8 ? bytes[0] | bytes[1] << 8 : bytes[0];
 }
 
 /// Returns the indexes below `count` <= 64 at which `values` equals the vectors of `get_other(index)`. Reads
@@ -31,9 +31,9 @@ HWY_INLINE SymbolMask convert_to_bits(simd::Mask<decltype(kTag)> mask) {
 template <typename GetOther>
 HWY_INLINE SymbolMask match_lanes(const std::uint32_t* values, std::uint32_t count, GetOther get_other) {
   SymbolMask mask = 0;
-  for (std::size_t index = 0; index < kSymbolsPerMask; index += simd::Lanes(kTag)) {
+  for (std::size_t index = 0; index < kSymbolsPerMask; index += simd::Lanes(kWordTag)) {
     if (index >= count) break;
-    mask |= convert_to_bits(simd::Eq(simd::LoadU(kTag, values + index), get_other(index))) << index;
+    mask |= convert_to_bits(simd::Eq(simd::LoadU(kWordTag, values + index), get_other(index))) << index;
   }
   return count == 0 ? 0 : mask & ~SymbolMask{0} >> (kSymbolsPerMask - count);
 }
@@ -41,17 +41,18 @@ HWY_INLINE SymbolMask match_lanes(const std::uint32_t* values, std::uint32_t cou
 HWY_INLINE SymbolMask match_values(const std::uint32_t* left, const std::uint32_t* right,
                                    std::uint32_t count) {
   return match_lanes(left, count,
-                     [=](std::size_t index) HWY_ATTR { return simd::LoadU(kTag, right + index); });
+                     [=](std::size_t index) HWY_ATTR { return simd::LoadU(kWordTag, right + index); });
 }
 
 HWY_INLINE SymbolMask match_value(const std::uint32_t* values, std::uint32_t count, std::uint32_t value) {
-  return match_lanes(values, count, [=](std::size_t) HWY_ATTR { return simd::Set(kTag, value); });
+  return match_lanes(values, count, [=](std::size_t) HWY_ATTR { return simd::Set(kWordTag, value); });
 }
 
 /// Expands rows, with `patch_values` in place of their patch targets. A local instance stays in registers.
+template <typename Value>
 class RowExpander {
  public:
-  RowExpander(const PackedRows& rows, const std::uint32_t* patch_values)
+  RowExpander(const PackedRows& rows, const Value* patch_values)
       : symbol_count_(rows.symbol_count),
         padded_count_(hwy::RoundUpTo(symbol_count_, simd::Lanes(kTag))),
         offsets_(rows.patch_offsets.data()),
@@ -61,7 +62,7 @@ class RowExpander {
 
   /// `reference` is the expanded reference of `row`, or `values` if it has none. Accesses up to kRowPadding
   /// elements after both.
-  HWY_INLINE void expand_row(std::size_t row, const std::uint32_t* reference, std::uint32_t* values) const {
+  HWY_INLINE void expand_row(std::size_t row, const Value* reference, Value* values) const {
     std::size_t patch = offsets_[row];
     const std::size_t end_patch = offsets_[row + 1];
     if (end_patch - patch == symbol_count_) {
@@ -83,9 +84,11 @@ class RowExpander {
   }
 
  private:
-  HWY_INLINE void assign_symbols(SymbolSet set, std::uint32_t value, std::uint32_t* values) const {
+  static constexpr simd::CappedTag<Value, 64 / sizeof(Value)> kTag{};
+
+  HWY_INLINE void assign_symbols(SymbolSet set, Value value, Value* values) const {
     static constexpr auto kLaneBits = [] {
-      std::array<std::uint32_t, 32> bits{};
+      std::array<Value, 32> bits{};
       for (std::size_t lane = 0; lane < bits.size(); ++lane) bits[lane] = 1U << lane;
       return bits;
     }();
@@ -94,7 +97,7 @@ class RowExpander {
 #pragma GCC unroll 8
     for (std::size_t lane = 0; lane < kSymbolsPerMask; lane += simd::Lanes(kTag)) {
       if (lane >= count) break;
-      const auto half_mask = simd::Set(kTag, static_cast<std::uint32_t>(set.mask >> (lane & 32)));
+      const auto half_mask = simd::Set(kTag, get_low_bits(set.mask >> (lane & 32)));
       const auto is_selected = simd::TestBit(half_mask, simd::LoadU(kTag, &kLaneBits[lane % 32]));
       simd::StoreU(simd::IfThenElse(is_selected, simd::Set(kTag, value), simd::LoadU(kTag, values + lane)),
                    kTag, values + lane);
@@ -106,10 +109,10 @@ class RowExpander {
   const std::uint32_t* offsets_;
   const std::uint16_t* symbols_;
   const SymbolSet* sets_;
-  const std::uint32_t* patch_values_;
+  const Value* patch_values_;
 };
 
-}  // namespace dfamin::verify::HWY_NAMESPACE
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #endif

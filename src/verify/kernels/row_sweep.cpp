@@ -1,8 +1,8 @@
 #include "verify/kernels/row_sweep.h"
 
-#include "automaton/row_codec.h"
+#include "rows/row_codec.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// The stored rows that a rank checks in a few seconds.
@@ -25,7 +25,7 @@ void decode_checked_rows(const PieceLocation& piece, ByteSpan encoded, const Sha
   }
 }
 
-std::uint64_t hash_columns(StateId first_state, std::span<const TaskColumn> columns) {
+std::uint64_t hash_columns(StateNumber first_state, std::span<const TaskColumn> columns) {
   std::uint64_t hash = first_state;
   for (const TaskColumn& column : columns)
     hash = mix_bits(hash) + XXH3_64bits(column.bytes.data(), column.bytes.size());
@@ -73,7 +73,8 @@ class SweepRunner {
                                   sweep_.has_room_for_theft};
     while (position != kNoState) {
       report_position(position);
-      position = std::ranges::min(exchange_summaries(context_.shard.communicator, {propose_range_end()}))[0];
+      position =
+          to_id(std::ranges::min(exchange_summaries(context_.shard.communicator, {propose_range_end()}))[0]);
       run_piece_tasks(context_.shard, take_tasks(position), processor);
       sweep_.finish_range(position);
     }
@@ -90,7 +91,7 @@ class SweepRunner {
       const bool is_full =
           bytes >= std::min(kMaxRangeBytes, context_.task.get_batch_bytes()) || task_count >= max_task_count;
       // Extra tasks can share their first state, and a range must not be empty.
-      if (is_full && task.first_state != sweep_.tasks[next_task_].first_state) return task.first_state;
+      if (is_full && task.first_state != sweep_.tasks[next_task_].first_state) return to_id(task.first_state);
       ++task_count;
       for (const TaskPiece& piece : task.pieces) bytes += piece.location.range.size;
     }
@@ -105,7 +106,7 @@ class SweepRunner {
   }
 
   const Shape& get_shape(bool is_input) const {
-    return is_input ? context_.shard.shape : context_.layout.get_shape();
+    return is_input ? context_.shard.placement.get_shape() : context_.layout.get_shape();
   }
 
   bool is_input_piece(const PieceTask& task, std::size_t index) const {
@@ -142,7 +143,7 @@ class SweepRunner {
         const bool is_input = is_input_piece(task, index);
         if (!is_input) context_.reader.retain_rows(piece);
         if (is_input != is_input_sweep_) continue;
-        pieces.push_back({task, piece.location.first_state, *piece.rows, patch_count});
+        pieces.push_back({task, to_id(piece.location.first_state), *piece.rows, patch_count});
         patch_count += piece.rows->patch_targets.size();
       }
     }
@@ -261,4 +262,4 @@ void visit_output_pieces(const Context& context, StateId end_state,
                   {decode_piece, process_batch, context.task.get_batch_bytes() / kBatchBytesPerPatch});
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -5,7 +5,7 @@
 
 #include "verify/context.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 struct RowPiece {
   /// Returns this piece's elements of an array that has one per patch of the batch.
@@ -117,4 +117,4 @@ class OutputSweeps {
 void visit_output_pieces(const Context& context, StateId end_state,
                          absl::FunctionRef<void(const TaskPiece&)> visit);
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -4,7 +4,7 @@
 
 #include "verify/kernels/hot_parents.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// A rank sends at most this many splits of one parent directly to the parent's owner.
@@ -13,12 +13,12 @@ constexpr std::size_t kMaxDirectSplitCount = 16;
 constexpr std::size_t kMaxPartSplitsPerRow = 4;
 
 /// A stable radix sort. With AVX2, it is faster than a vectorized quicksort.
-template <std::uint32_t SplitCount::*kField>
+template <auto kField>
 void sort_by_field(Buffer<SplitCount>& splits, Buffer<SplitCount>& scratch) {
   constexpr unsigned kMaxDigitBits = 11;
-  std::uint32_t all_bits = 0;
+  StateId all_bits = 0;
   for (const SplitCount& split : splits) all_bits |= split.*kField;
-  const unsigned width = std::bit_width(all_bits);
+  const unsigned width = get_bit_width(all_bits);
   scratch.resize(splits.size());
   for (unsigned shift = 0, pass_count = (width + kMaxDigitBits - 1) / kMaxDigitBits; pass_count > 0;
        --pass_count) {
@@ -68,8 +68,8 @@ Buffer<SplitCount> count_local_children(std::span<const Lineage> lineage) {
   for (const Lineage child : lineage) {
     if (child.parent == kNoState) continue;
     SplitCount split{child.parent, child.birth_round, 1};
-    SplitCount& entry = cache[hash_to_slot(std::bit_cast<std::uint64_t>(child), kCacheBits)];
-    const std::uint32_t kept_count =
+    SplitCount& entry = cache[hash_to_slot(fold_pair(child.birth_round, child.parent), kCacheBits)];
+    const StateCount kept_count =
         static_cast<std::uint32_t>(entry.get_key() == split.get_key()) * entry.child_count;
     const auto is_evicted = static_cast<int>(kept_count != entry.child_count);
     split.child_count += kept_count;
@@ -101,7 +101,7 @@ Buffer<SplitCount> send_to_holders(const Context& context, const HotParents& hot
     if (hot_parents.is_hot(split.parent)) {
       direct[hot_parents.find_holder(split.parent, split.round)].push_back(split);
     } else if (split_count > kMaxDirectSplitCount) {
-      indirect[mix_bits(split.get_key()) % shard.rank_count].push_back(split);
+      indirect[mix_bits(fold_pair(split.parent, split.round)) % shard.rank_count].push_back(split);
     } else {
       send_directly(split);
     }
@@ -126,17 +126,19 @@ Buffer<SplitCount> merge_counts(std::span<const SplitCount> left, std::span<cons
   return merged;
 }
 
-std::span<const SplitCount> select_splits(std::span<const SplitCount> splits, StateId first_parent,
-                                          StateId parent_count) {
-  return {std::ranges::lower_bound(splits, first_parent, {}, &SplitCount::parent),
-          std::ranges::lower_bound(splits, first_parent + parent_count, {}, &SplitCount::parent)};
+std::span<const SplitCount> select_splits(std::span<const SplitCount> splits, StateNumber first_parent,
+                                          StateNumber parent_count) {
+  const auto get_parent = [](const SplitCount& split) -> StateNumber { return split.parent; };
+  return {std::ranges::lower_bound(splits, first_parent, {}, get_parent),
+          std::ranges::lower_bound(splits, first_parent + parent_count, {}, get_parent)};
 }
 
 void list_detached_subblocks(const SplitPart& part, SubblockList& subblocks) {
   subblocks.list.clear();
   subblocks.offsets.assign(part.state_count + 1, 0);
   for (const SplitCount& split : part.splits) {
-    subblocks.list.push_back({split.parent - part.first_state, split.round, split.parent, split.child_count});
+    subblocks.list.push_back(
+        {narrow_cast(split.parent - part.first_state), split.round, split.parent, split.child_count});
     ++subblocks.offsets[subblocks.list.back().row + 1];
   }
   std::partial_sum(subblocks.offsets.begin(), subblocks.offsets.end(), subblocks.offsets.begin());
@@ -221,20 +223,22 @@ void Splits::for_each_detached_part(
 
 void list_subblocks(const SplitPart& part, SubblockList& subblocks) {
   if (part.lineage.empty()) return list_detached_subblocks(part, subblocks);
-  const StateId first_state = part.first_state;
+  const StateNumber first_state = part.first_state;
   const std::span<const Lineage> lineage = part.lineage;
   const std::span<const SplitCount> splits = part.splits;
-  const std::uint32_t root_row = std::ranges::find(lineage, kNoState, &Lineage::parent) - lineage.begin();
+  const std::uint32_t root_row =
+      narrow_cast(std::ranges::find_if(lineage, [](Lineage origin) { return origin.parent == kNoState; }) -
+                  lineage.begin());
   const auto count_births_before = [=](std::uint32_t row) {
     return row - static_cast<std::uint32_t>(row > root_row);
   };
-  subblocks.list.resize(count_births_before(lineage.size()) + splits.size());
+  subblocks.list.resize(count_births_before(narrow_cast(lineage.size())) + splits.size());
 
   // A merge without unpredictable branches. At first, `offsets` counts only the splits.
   subblocks.offsets.assign(lineage.size() + 1, 0);
   for (std::uint32_t index = 0; index < splits.size(); ++index) {
     const SplitCount split = splits[index];
-    const std::uint32_t row = split.parent - first_state;
+    const std::uint32_t row = narrow_cast(split.parent - first_state);
     subblocks.list[count_births_before(row + 1) + index] = {row, split.round, split.parent,
                                                             split.child_count};
     subblocks.offsets[row + 1] = index + 1;
@@ -245,7 +249,7 @@ void list_subblocks(const SplitPart& part, SubblockList& subblocks) {
     const std::uint32_t offset = subblocks.offsets[row] = count_births_before(row) + split_count;
     if (row != root_row) subblocks.list[offset] = {row, lineage[row].birth_round, lineage[row].parent, 0};
   }
-  subblocks.offsets.back() = subblocks.list.size();
+  subblocks.offsets.back() = narrow_cast(subblocks.list.size());
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -3,23 +3,29 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "rows/lineage.h"
 #include "verify/context.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+
+/// Has all bits of both, and ascends with them.
+constexpr DoubleId get_split_key(StateId parent, std::uint32_t round) {
+  return DoubleId{parent} << 32 | round;
+}
 
 /// The subblock of one output state in one split.
 struct Subblock {
   /// Each child adds a keyed hash of two words, and the parent subtracts its own once per child. So the sum
   /// over all subblocks is 0 if each child has the words of its parent.
   Uint128 get_balance_term(std::uint64_t seed, std::uint64_t first_word, std::uint64_t second_word) const {
-    const Uint128 hash = hash_to_64_bits(seed, join_words(parent, round), first_word, second_word);
-    return hash * (static_cast<std::int64_t>(child_count == 0) - child_count);
+    const Uint128 hash = hash_to_64_bits(seed, get_split_key(parent, round), first_word, second_word);
+    return hash * (static_cast<std::int64_t>(child_count == 0) - static_cast<std::int64_t>(child_count));
   }
 
   std::uint32_t row;  ///< Of the state, in its piece.
   std::uint32_t round;
   StateId parent;
-  std::uint32_t child_count;  ///< Of the split if the state is the parent, and 0 if it is a child.
+  StateCount child_count;  ///< Of the split if the state is the parent, and 0 if it is a child.
 };
 
 /// The subblocks of the states of a piece: one for a state's birth, and one per round in which it has
@@ -30,19 +36,19 @@ struct SubblockList {
 };
 
 struct SplitCount {
-  StateId parent;
+  PackedId parent;
   std::uint32_t round;
-  std::uint32_t child_count;
+  PackedId child_count;
 
-  std::uint64_t get_key() const { return std::uint64_t{parent} << 32 | round; }
+  DoubleId get_key() const { return get_split_key(parent, round); }
 };
 
 /// Some subblocks of the states of one output piece.
 struct SplitPart {
   std::size_t get_subblock_count() const { return lineage.size() + splits.size(); }
 
-  StateId first_state;
-  StateId state_count;
+  StateNumber first_state;
+  StateNumber state_count;
   std::span<const Lineage> lineage;    ///< Of the states, or empty if their births are in another part.
   std::span<const SplitCount> splits;  ///< Their parents are among the states.
   std::size_t first_subblock = 0;      ///< Below Splits::get_subblock_count.
@@ -124,4 +130,4 @@ class Splits {
       parent_pieces_;  ///< By owner, the output pieces of the parents of `detached_splits_`.
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

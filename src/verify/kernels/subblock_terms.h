@@ -2,7 +2,7 @@
 
 #include "verify/kernels/splits.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 /// What the traces and the jumps contribute to the signatures. Each either distinguishes the subblocks of a
 /// split, or must be equal among them. Equality goes into Totals::term_balance, so one word per subblock
@@ -44,4 +44,4 @@ class SubblockTerms {
   SubblockList subblocks_;
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,6 +1,6 @@
 #include "verify/kernels/target_hashes.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 Buffer<Birth> find_birth_limits(const PackedRows& rows, const SubblockList& subblocks) {
   Buffer<Birth> limits(rows.get_row_count(), kNoBirthLimit);
@@ -56,4 +56,4 @@ void TargetHasher::hash_subblocks(const SignaturePiece& piece, HashConsumer cons
   }
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

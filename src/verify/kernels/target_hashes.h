@@ -5,7 +5,7 @@
 #include "verify/kernels/hash_coefficients.h"
 #include "verify/kernels/splits.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 struct SignaturePiece {
   const PackedRows& rows;
@@ -46,4 +46,4 @@ class TargetHasher {
   RowEdges edges_;
 };
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

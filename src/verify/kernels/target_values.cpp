@@ -5,7 +5,7 @@
 #include "verify/kernels/expanded_rows.h"
 #include "verify/kernels/row_edges.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 Buffer<std::uint64_t> fetch_symbol_values(const JumpValueLookup& values, const RowBatch& batch,
                                           std::span<const std::uint32_t> is_selected, std::uint32_t symbol) {
@@ -84,4 +84,4 @@ Buffer<std::uint64_t> fetch_greatest_values(const JumpValueLookup& values, const
   return results;
 }
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -4,7 +4,7 @@
 
 #include "verify/kernels/row_sweep.h"
 
-namespace dfamin::verify {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 inline std::uint64_t get_jump_value(JumpRecord& record, std::uint32_t /*argument*/) { return record.value; }
 
@@ -18,4 +18,4 @@ Buffer<std::uint64_t> fetch_symbol_values(const JumpValueLookup& values, const R
 Buffer<std::uint64_t> fetch_greatest_values(const JumpValueLookup& values, const RowBatch& batch,
                                             std::span<const std::uint32_t> is_selected);
 
-}  // namespace dfamin::verify
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

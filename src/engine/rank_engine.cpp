@@ -1,0 +1,133 @@
+#include "engine/certificate_cache.h"
+#include "engine/engine.h"
+#include "engine/input_hash.h"
+#include "engine/renumbering.h"
+#include "engine/result_index_writer.h"
+#include "engine/run_count.h"
+#include "refine/refine.h"
+#include "verify/verify.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+/// An exchange in memory has almost no fixed cost, so batches are sized for the cache, spreading pays early,
+/// and only the smallest rounds are worth numbering on one rank. See journal/single-machine.md.
+RefineOptions adapt_to_shared_memory(RefineOptions options) {
+  options.batch_record_count = std::min(options.batch_record_count, 1U << 18);
+  options.spread_key_count = std::min(options.spread_key_count, 256U);
+  options.narrow_state_count = std::min(options.narrow_state_count, 16U);
+  return options;
+}
+
+/// Gives the other ranks the fields of rank 0's checkpoint that name no segments.
+void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
+  Checkpoint shared{
+      .input = {checkpoint.input.shape},
+      .input_checksum = checkpoint.input_checksum,
+      .id_width = checkpoint.id_width,
+      .renumbering = {.stage = checkpoint.renumbering.stage,
+                      .user_input = {shard.shape},
+                      .user_input_checksum = checkpoint.renumbering.user_input_checksum,
+                      .internal_output = {checkpoint.renumbering.internal_output.shape}},
+      .progress = checkpoint.progress,
+      .block_counts = checkpoint.block_counts,
+      .next_jump_check_round = checkpoint.next_jump_check_round,
+      .batch_schedule = checkpoint.batch_schedule,
+      .quotient = {.output = {checkpoint.quotient.output.shape}, .jumps = checkpoint.quotient.jumps},
+      .has_final_traces = checkpoint.has_final_traces,
+      .output_chunk_count = checkpoint.output_chunk_count,
+      .verification_progress = checkpoint.verification_progress};
+  shared.jump_progress = {.has_exact_depths = checkpoint.jump_progress.has_exact_depths,
+                          .depth_schedule = checkpoint.jump_progress.depth_schedule,
+                          .equation_direction = checkpoint.jump_progress.equation_direction,
+                          .finished_jump = checkpoint.jump_progress.finished_jump,
+                          .link_kind = checkpoint.jump_progress.link_kind};
+  shared.jump_progress.finished_jump.records.clear();
+  for (JumpCertificate& jump : shared.quotient.jumps) jump.records.clear();
+  shared.quotient.traces = {checkpoint.quotient.traces.seed, checkpoint.quotient.traces.pass_count};
+  const Bytes encoded = shard.communicator.broadcast_bytes(encode_checkpoint(shared));
+  if (shard.rank != 0) checkpoint = decode_checkpoint(encoded);
+}
+
+/// The copies last through the rounds, so they get only memory that nothing else could need.
+std::uint64_t get_certificate_cache_capacity(const Shard& shard) {
+  constexpr std::uint64_t kReservedBytesPerState = 400;
+  // The traces of all passes and the lineage take at most 24.
+  constexpr std::uint64_t kMaxBytesPerState = 32;
+  if (!shard.store.is_remote()) return 0;
+  return std::min(shard.memory.get_spare_bytes(kReservedBytesPerState * shard.local_state_count),
+                  kMaxBytesPerState * shard.local_state_count);
+}
+
+/// Refines and verifies `checkpoint.input`, which `shard` describes.
+VerifiedResult minimize_input(const Shard& shard, Checkpoint& checkpoint, RefineOptions options,
+                              ProgressSink& sink, ShardCache& cache) {
+  if (options.seed != kFirstSeed) options.input_hash = hash_input(shard, checkpoint.input.rows);
+  const bool loads_input = checkpoint.progress.phase < Phase::kVerification;
+  CertificateCache certificate_store(shard.store, get_certificate_cache_capacity(shard));
+  compute_quotient(shard, certificate_store, checkpoint,
+                   shard.profile.shares_memory ? adapt_to_shared_memory(options) : options, sink, cache);
+
+  sink.report_progress(checkpoint.get_reported_progress());
+  const Bytes saved_progress = checkpoint.verification_progress;
+  std::function<void(Bytes)> save_progress = [&](Bytes progress) {
+    checkpoint.verification_progress = std::move(progress);
+    sink.commit_checkpoint(checkpoint);
+  };
+  if (!shard.profile.is_resumable) save_progress = nullptr;
+  VerificationTask task{checkpoint.input, checkpoint.input_checksum, checkpoint.quotient, saved_progress,
+                        save_progress};
+  task.begin_save = [&] { sink.begin_save(); };
+  task.is_resumed = !loads_input;
+  task.batch_bytes = options.verification_batch_bytes;
+  if (loads_input) task.take_loaded_input = [&] { return std::exchange(cache, {}).input.take_pieces(); };
+  return verify_quotient(Shard(shard, certificate_store, shard.placement), task);
+}
+
+Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions options, ProgressSink& sink,
+                      ShardCache& cache) {
+  checkpoint.id_width = kIdWidth;
+  share_checkpoint(shard, checkpoint);
+  const VerifiedResult result =
+      minimize_with_renumbering(shard, checkpoint, options, sink, [&](const Shard& input_shard) {
+        return minimize_input(input_shard, checkpoint, options, sink, cache);
+      });
+  checkpoint.digest = result.digest;
+  checkpoint.state_map_digest = result.state_map_digest;
+  checkpoint.reachable_state_count = result.reachable_state_count;
+  if (shard.profile.indexes_result) write_result_indexes(shard, result.pieces, checkpoint);
+  checkpoint.progress.phase = Phase::kDone;
+  return checkpoint;
+}
+
+class CachingEngine final : public RankEngine {
+ public:
+  Checkpoint run_epoch(const RankEnvironment& environment, Checkpoint checkpoint, RefineOptions options,
+                       ProgressSink& sink) override {
+    return run_engine(Shard(environment), std::move(checkpoint), options, sink, cache_);
+  }
+
+ private:
+  ShardCache cache_;
+};
+
+std::unique_ptr<RankEngine> create_engine() { return std::make_unique<CachingEngine>(); }
+
+std::vector<SegmentRef> list_segments_without_log(const Checkpoint& checkpoint) {
+  std::vector<SegmentRef> segments = list_dataset_segments(checkpoint);
+  std::ranges::copy(list_saved_segments({checkpoint.input, checkpoint.input_checksum, checkpoint.quotient,
+                                         checkpoint.verification_progress}),
+                    std::back_inserter(segments));
+  return segments;
+}
+
+constexpr EngineOperations kEngineOperations{create_engine, list_segments_without_log, estimate_run_count,
+                                             estimate_extra_patch_count};
+
+}  // namespace
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
+
+template <>
+const dfamin::EngineOperations& dfamin::get_engine_operations<dfamin::kIdWidth>() {
+  return kEngineOperations;
+}

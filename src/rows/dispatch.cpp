@@ -1,0 +1,18 @@
+#include "rows/dispatch.h"
+
+#include "rows/input_segments.h"
+#include "rows/part_pieces.h"
+#include "rows/part_writer.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+constexpr RowOperations kRowOperations{read_input_segments,  store_parts,       validate_input_segment,
+                                       digest_part,          read_part_pieces,  read_wide_rows,
+                                       digest_excluded_rows, create_part_writer};
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
+
+template <>
+const dfamin::RowOperations& dfamin::get_row_operations<dfamin::kIdWidth>() {
+  return kRowOperations;
+}

@@ -1,0 +1,41 @@
+// The entry to the row code for code that is compiled once, and serves automata of any size.
+#pragma once
+
+#include "automaton/input_segment.h"
+#include "automaton/part_sink.h"
+
+namespace dfamin {
+
+/// Receives the valid rows of consecutive states.
+using WideRowVisitor =
+    std::function<void(StateNumber first_state, const BasicDenseRows<std::uint64_t>& rows)>;
+
+/// The functions of these names in rows/input_segments.h, rows/part_pieces.h and rows/part_writer.h.
+struct RowOperations {
+  void (*read_input_segments)(const Part&, const ReadOptions&, const std::function<void(InputSegment)>&);
+  StoredInput (*store_parts)(SegmentStore&, std::span<const Part>, const ReadOptions&);
+  ValidSegment (*validate_input_segment)(ByteSpan, const Shape&, const RowHashKey&, DigestFormula);
+  std::uint64_t (*digest_part)(const Part&, const ReadOptions&);
+  std::uint64_t (*read_part_pieces)(const Part&, const ReadOptions&,
+                                    const std::function<void(const Piece&)>&);
+  std::uint64_t (*read_wide_rows)(const Part&, const ReadOptions&, const WideRowVisitor&);
+  std::uint64_t (*digest_excluded_rows)(const Shape&, const Piece&, StateRange, DigestFormula);
+  std::unique_ptr<PartSink> (*create_part_writer)(const std::string& path, const Shape&, StateRange,
+                                                  unsigned thread_count, std::unique_ptr<AtomicFile>,
+                                                  DigestFormula);
+};
+
+template <IdWidth>
+const RowOperations& get_row_operations();
+template <>
+const RowOperations& get_row_operations<IdWidth::k32>();
+template <>
+const RowOperations& get_row_operations<IdWidth::k64>();
+
+/// Returns those of the narrowest IDs that hold `shape`.
+inline const RowOperations& get_row_operations(const Shape& shape) {
+  return get_id_width(shape.state_count) == IdWidth::k32 ? get_row_operations<IdWidth::k32>()
+                                                         : get_row_operations<IdWidth::k64>();
+}
+
+}  // namespace dfamin

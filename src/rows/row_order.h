@@ -1,0 +1,74 @@
+// An order in which similar rows are adjacent, whatever the numbering of the states.
+#pragma once
+
+#include <vector>
+
+#include "automaton/renumbering.h"
+#include "rows/row_set.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+/// The gain of sorting an automaton is measured on one in this many of its rows.
+inline constexpr std::uint32_t kSampleSpacing = 64;
+
+/// Sums over the packed pieces of a sample.
+struct PackedSize {
+  void add_piece(const PackedRows& rows);
+
+  std::uint64_t row_count = 0;
+  std::uint64_t patch_count = 0;
+  /// The cache lines of a per-state array that the targets of each piece touch.
+  std::uint64_t line_count = 0;
+};
+
+/// Whether renumbering saves at least `min_gain_ratio` times the work that it costs. See docs/numbering.md.
+bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count,
+                           double min_gain_ratio = 1);
+
+/// Returns a count for each symbol.
+Buffer<StateId> count_distinct_targets(const DenseRows& sample);
+
+/// Orders rows lexicographically by their targets on a list of symbols, and then by their states.
+class RowOrder {
+ public:
+  /// `symbols` is a permutation of all symbols, or empty to order by state alone.
+  explicit RowOrder(Buffer<std::uint32_t> symbols = {});
+
+  /// Symbols with fewer distinct targets in `sample` come first. Their targets depend on little more than the
+  /// long-lived context of a state, such as its flags, so they group the rows that share most targets.
+  /// The result does not depend on the order of the rows.
+  static RowOrder fit_sample(const DenseRows& sample) {
+    return fit_target_counts(count_distinct_targets(sample));
+  }
+
+  /// Like fit_sample, from the result of count_distinct_targets.
+  static RowOrder fit_target_counts(std::span<const StateId> target_counts);
+
+  const Buffer<std::uint32_t>& get_symbols() const { return symbols_; }
+
+  bool is_less(const RowSet& left, std::size_t left_row, const RowSet& right, std::size_t right_row) const;
+
+  /// Returns `indexes` in the order of their rows. Requires fewer than 2^30 transitions in those rows.
+  RowIndexes sort_rows(const RowSet& set, std::span<const std::uint32_t> indexes) const;
+  RowIndexes sort_rows(const RowSet& set) const { return sort_rows(set, list_indexes(set.get_row_count())); }
+
+ private:
+  Buffer<std::uint32_t> symbols_;
+  Buffer<std::uint32_t> positions_;  ///< Of each symbol in `symbols_`.
+};
+
+/// Divides an order into consecutive ranges, its *buckets*.
+struct Splitters {
+  /// Gives each of `bucket_count` buckets about the same share of the non-empty `sample`.
+  static Splitters divide_sample(RowOrder order, const RowSet& sample, std::size_t bucket_count);
+
+  std::size_t get_bucket_count() const { return bounds.get_row_count() + 1; }
+
+  /// Returns the ascending indexes of the rows of each bucket.
+  std::vector<RowIndexes> assign_buckets(const RowSet& set) const;
+
+  RowOrder order;
+  RowSet bounds;  ///< The least row of each bucket but the first.
+};
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
