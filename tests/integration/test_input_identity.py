@@ -258,6 +258,12 @@ def test_old_client_submits_a_whole_input_or_a_digest(cluster, job_name, inputs)
     run_old_client(cluster, "submit", f"{job_name}-parts", *cluster.make_digest_option(*inputs[0]))
 
 
+def test_earlier_whole_upload_of_an_old_client_identifies_no_input(cluster, job_name, inputs):
+    run_old_client(cluster, "upload", job_name, *inputs[0])
+    run_old_client(cluster, "submit", job_name, exit_code=2)
+    assert cluster.run_json("status", job_name)["state"] == "uploading"
+
+
 def test_old_client_cannot_mix_inputs(cluster, job_name, inputs):
     old_parts, new_parts = inputs
     run_old_client(cluster, "upload", job_name, old_parts[0])
