@@ -53,8 +53,8 @@ def generate_workload(options: argparse.Namespace, directory: Path) -> Workload:
 def time_job(binary: Path, directory: Path, workload: Workload, job: str, jump_mode: str) -> float:
     """Runs, checks and deletes one job, prints its details, and returns its time in seconds."""
     config = ("--config", directory / "cluster/client.toml")
-    start_time = time.perf_counter()
     job_options = (*config, *create_job(binary, job, *config))
+    start_time = time.perf_counter()
     with ThreadPoolExecutor(len(workload.parts)) as uploaders:
         list(uploaders.map(lambda part: run_json(binary, "upload", job, part, *job_options), workload.parts))
     upload_seconds = time.perf_counter() - start_time
