@@ -88,7 +88,9 @@ def test_result_is_unreachable_until_its_nodes_return(start_cluster, small_input
     kill_nodes(cluster, [node["id"] for node in nodes[:8]])  # Five of the nine voters remain.
     wait_until(lambda: (get_cluster_status(cluster)["unreadable_jobs"]
                         == [{"name": "finished", "data_status": "unreachable"}]))
-    assert "without nodes that are down" in cluster.run_json("status", "finished")["reason"]
+    assert "without nodes that are down" in " ".join(get_cluster_status(cluster)["problems"])
+    error = cluster.run("status", "finished", "--retry-timeout", 30, exit_code=1).stderr
+    assert "only 5 of 13 members" in error
 
     cluster.start_nodes()
     assert cluster.run_json("status", "finished")["data_status"] is None
