@@ -79,8 +79,8 @@ UploadSummary upload_input(ApiClient& client, ProgressDisplay& display, const Tr
       options.thread_count, options.expected, encode_job_symbols(input.symbol_names, options.text.dialect),
       [&](JobId known_job_id) { job_id = known_job_id; },
       [&] { require_saved_names(input.symbol_names, options.job_name, options.text.dialect); }};
-  const UploadSummary summary = upload_parts(client, options.job_name, input.parts, upload,
-                                             make_observer(display, "upload", state_count));
+  UploadSummary summary = upload_parts(client, options.job_name, input.parts, upload,
+                                       make_observer(display, "upload", state_count));
   display.finish_line();
   // Other parts of the job may have come with names.
   if (!input.symbol_names.empty() || summary.is_whole_input) save_symbol_names(input, options);
