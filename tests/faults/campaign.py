@@ -50,7 +50,8 @@ class Campaign:
             cwd=PROJECT_DIRECTORY, env={**os.environ, "DFAMIN_BINARY": str(self._binary)},
             stderr=subprocess.PIPE, text=True)
         if process.returncode != 0:
-            return Outcome([Violation("harness_error", process.stderr)], Counter())
+            message = f"exit code {process.returncode}: {process.stderr}"
+            return Outcome([Violation("harness_error", message)], Counter())
         history = read_history(output_directory / HISTORY_FILE)
         interruptions = count_interruptions(history, output_directory / TRACE_DIRECTORY_NAME)
         coverage = count_coverage(history) + interruptions + count_log_events(output_directory)

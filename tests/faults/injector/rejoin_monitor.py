@@ -4,7 +4,6 @@ import http.client
 import json
 import ssl
 import threading
-import time
 from contextlib import closing
 
 from .testbed import ETCD_CLIENT_PORT, MAX_VOTER_COUNT, Testbed, poll_until
@@ -34,8 +33,14 @@ class RejoinMonitor:
         self._tls_context.load_cert_chain(directory / "operator.pem", directory / "operator.key")
         # In a larger cluster, another node may replace the rebooted voter.
         self._machines = testbed.machines if len(testbed.machines) <= MAX_VOTER_COUNT else {}
-        if self._machines:
-            threading.Thread(target=self._poll_members, daemon=True).start()
+        self._stop = threading.Event()
+        self._thread = threading.Thread(target=self._poll_members)
+        self._thread.start()
+
+    def stop_polling(self) -> None:
+        """A thread that has used OpenSSL can crash the process if it ends during the exit."""
+        self._stop.set()
+        self._thread.join()
 
     def list_rejoining_nodes(self) -> set[int]:
         return set(self._get_pending_boot_counts())
@@ -51,13 +56,12 @@ class RejoinMonitor:
                 if machine.boot_count > self._rejoined_boot_counts.get(machine.node_id, 1)}
 
     def _poll_members(self) -> None:
-        while True:
+        while not self._stop.wait(POLL_INTERVAL_SECONDS):
             # `boot_count` is read before the request, so a reply never counts for a later boot.
             for node_id, boot_count in self._get_pending_boot_counts().items():
                 if self._is_voting(node_id):
                     self._history.record_event("voter_rejoined", node=node_id)
                     self._rejoined_boot_counts[node_id] = boot_count
-            time.sleep(POLL_INTERVAL_SECONDS)
 
     def _is_voting(self, node_id: int) -> bool:
         """A member serves a linearizable read only if it is no learner, has a quorum and has caught up."""

@@ -171,5 +171,7 @@ def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory
             runner.wait_until_redundant()
         except TimeoutError as error:
             testbed.history.record_event("timeout", condition=str(error))
+        finally:
+            runner.rejoin_monitor.stop_polling()
     for machine in testbed.machines.values():
         machine.kill_node()
