@@ -10,7 +10,8 @@ from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, get_
 
 # The longest come first.
 SEEDS = ("unequal1", "checkpoint3", "frequent2", "zone1", "tenth1", "adjacent1", "spill6", "renumber4",
-         "relay5", "steal2", "batch2", "phase1", "hash1", "burst1", "long6", "disk1", "memory1", "1", "11")
+         "relay5", "steal2", "batch2", "phase1", "hash1", "burst1", "long6", "disk1", "memory1", "1", "11",
+         "replace1")
 UPGRADE_SEED = "upgrade1"
 MAX_LIGHT_NODE_COUNT = 7
 EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1, "tolerated_reboot_overlap": 1}
@@ -47,7 +48,7 @@ def campaign(tmp_path_factory, run_directory):
 @pytest.mark.parametrize("name", map(mark_schedule, (*SEEDS, *NAMED_SCHEDULES)))
 def test_schedule_violates_no_guarantee(campaign, name):
     outcome = campaign.run_schedule(name)
-    assert outcome.violations == []
+    assert outcome.violations == [], "\n".join(map(str, outcome.violations))
     assert outcome.coverage["downloads"] > 0
     for counter_name in REQUIRED_COVERAGE.get(name, []):
         assert outcome.coverage[counter_name] > 0, outcome.coverage

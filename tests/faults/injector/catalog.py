@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from . import (commit_faults, disk_faults, membership_faults, memory_faults, network_faults, process_faults,
-               relay_faults, storage_faults, upgrade_faults)
+               rebuild_faults, relay_faults, storage_faults, upgrade_faults)
 from .machine import Machine
 from .testbed import Testbed
 
@@ -83,6 +83,14 @@ FAULTS = {
         weight=0),
     "replace_running": Fault(membership_faults.replace_running_node, ("one",), destroys_data=True),
     "replace_destroyed": Fault(membership_faults.replace_destroyed_node, ("one",), destroys_data=True),
+    "replace_in_turn": Fault(membership_faults.replace_nodes_in_turn, ("all",), weight=0, destroys_data=True),
+    "erased_etcd": Fault(
+        partial(rebuild_faults.damage_etcd_and_recover, change_disk=rebuild_faults.erase_etcd_directory),
+        ("all_voters",), weight=0),
+    "old_etcd": Fault(
+        partial(rebuild_faults.damage_etcd_and_recover, change_disk=rebuild_faults.restore_etcd_directory),
+        ("all",), weight=0, needs_backup=True),
+    "restart_in_partition": Fault(rebuild_faults.restart_cut_off_nodes, ("voter_majority",), weight=0),
     "obsolete_seeds": Fault(membership_faults.restart_with_obsolete_seeds, ("one",), weight=0),
     "relay_partition": Fault(relay_faults.partition_relays, weight=0),
     "drop_relay_requests": Fault(relay_faults.drop_relay_requests, weight=0),

@@ -41,6 +41,11 @@ def generate_disk_schedule(seed: int) -> Schedule:
     return Schedule(seed, generator.choice((3, 5)), (*steps, StaleQuorumStep(last_name)))
 
 
+def generate_replacement_schedule(seed: int) -> Schedule:
+    step = FaultStep("replace_in_turn", "all", random.Random(seed).choice(ROLES), "commit", 0, True)
+    return Schedule(seed, (3, 5, 12, 31)[seed % 4], (step,))
+
+
 def generate_short_step(generator: random.Random) -> FaultStep:
     name = generator.choice(SECOND_FAULTS)
     return FaultStep(name, generator.choice(FAULTS[name].scopes), generator.choice(ROLES),

@@ -7,7 +7,8 @@ from functools import partial
 
 from .cluster_schedules import (ADJACENT_FAULTS, SCATTERED_FAULTS, generate_disk_schedule,
                                 generate_large_cluster_schedule, generate_memory_schedule,
-                                generate_unequal_schedule, generate_upgrade_schedule)
+                                generate_replacement_schedule, generate_unequal_schedule,
+                                generate_upgrade_schedule)
 from .long_schedule import generate_long_schedule
 from .phase_schedules import (BATCH_SCHEDULE, JUMP_SCHEDULE, OUTPUT_SCHEDULE, RENUMBERING_SCHEDULE,
                               generate_batch_schedule, generate_checkpoint_schedule,
@@ -26,6 +27,7 @@ GENERATORS_BY_PREFIX: dict[str, Callable[[int], Schedule]] = {
     "steal": generate_stealing_schedule, "frequent": generate_frequent_schedule,
     "spill": generate_spill_schedule, "unequal": generate_unequal_schedule,
     "disk": generate_disk_schedule, "checkpoint": generate_checkpoint_schedule,
+    "replace": generate_replacement_schedule,
     "adjacent": partial(generate_large_cluster_schedule, "adjacent_third", ADJACENT_FAULTS),
     "tenth": partial(generate_large_cluster_schedule, "random_tenth", SCATTERED_FAULTS),
     "zone": partial(generate_large_cluster_schedule, "zone", SCATTERED_FAULTS),
@@ -93,6 +95,8 @@ NAMED_SCHEDULES = {
         FaultStep("loss_after_deleted_packs", "minority", "worker", "commit"),
         FaultStep("loss_after_damaged_headers", "minority", "worker", "commit"))),
     "loss_after_removal": Schedule(18, 7, (FaultStep("loss_after_removal", "minority", "worker", "commit"),)),
+    "cut_off_voter_majority": Schedule(
+        26, 13, (FaultStep("restart_in_partition", "voter_majority", "coordinator", "commit", 20),)),
     "minority_partition": Schedule(
         4, 5, (FaultStep("partition", "minority", "coordinator", "rounds", 0, True),)),
     "paused_relays": Schedule(

@@ -81,8 +81,8 @@ class Testbed:
 
         hosts_file = STATE_DIRECTORY / "hosts"
         hosts_file.write_text("\n".join(" ".join(self._get_host_entry(index)) for index in range(node_count)))
-        self._run_cluster_command("init", "--hosts", hosts_file, *self._node_options,
-                                  *["--no-disk-rollback"] * options.no_disk_rollback)
+        self.run_cluster_command("init", "--hosts", hosts_file, *self._node_options,
+                                 *["--no-disk-rollback"] * options.no_disk_rollback)
         for node_id in range(node_count):
             self._start_machine(node_id)
 
@@ -118,14 +118,25 @@ class Testbed:
     def add_node(self, zone: str) -> None:
         node_id = len(self.zones)
         self.zones.append(zone)
-        output = self._run_cluster_command("add", *self._get_host_entry(node_id), *self._node_options,
-                                           "--json")
+        output = self.run_cluster_command("add", *self._get_host_entry(node_id), *self._node_options,
+                                          "--json")
         assert json.loads(output)["id"] == node_id, f"`cluster add` printed {output}, expected ID {node_id}"
         self._start_machine(node_id)
 
     def remove_node(self, node_id: int) -> None:
-        self._run_cluster_command("remove", node_id, "--timeout", 30)
+        self.run_cluster_command("remove", node_id, "--timeout", 30)
         self.machines.pop(node_id).kill_node()
+
+    def run_cluster_command(self, *arguments: object) -> str:
+        """Repeats the command until it succeeds, and returns its standard output."""
+        def run_once() -> Any:
+            process = CommandRunner().run("cluster", *arguments, "--directory", self._directory,
+                                          exit_code=None)
+            self.history.record_event("cluster_command", arguments=list(map(str, arguments)),
+                                      exit_code=process.returncode, error=process.stderr)
+            return process if process.returncode == 0 else None
+
+        return poll_until(run_once, f"`cluster {arguments[0]} {arguments[1]}` succeeds").stdout
 
     def _is_redundant(self) -> bool:
         nodes = [node for node in self.cluster_status["nodes"]
@@ -148,14 +159,3 @@ class Testbed:
         machine = self.machines[node_id] = Machine(node_id, self.output_directory, self.history)
         machine.install_node(self.get_source_directory(node_id))
         machine.start_node()
-
-    def _run_cluster_command(self, *arguments: object) -> str:
-        """Repeats the command until it succeeds, and returns its standard output."""
-        def run_once() -> Any:
-            process = CommandRunner().run("cluster", *arguments, "--directory", self._directory,
-                                          exit_code=None)
-            self.history.record_event("cluster_command", arguments=list(map(str, arguments)),
-                                      exit_code=process.returncode, error=process.stderr)
-            return process if process.returncode == 0 else None
-
-        return poll_until(run_once, f"`cluster {arguments[0]} {arguments[1]}` succeeds").stdout

@@ -1,0 +1,36 @@
+"""Faults after which etcd, or its quorum, is wrong about the jobs."""
+
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from .disk_faults import DiskChange, get_backup_path, replace_disks, replace_with_copy
+from .machine import Machine
+from .network_faults import partition_nodes
+from .process_faults import kill_nodes
+from .storage_faults import require_intact_result
+from .testbed import Testbed
+
+
+def erase_etcd_directory(_: Testbed, machine: Machine) -> None:
+    shutil.rmtree(machine.data_directory / "etcd")
+
+
+def restore_etcd_directory(_: Testbed, machine: Machine) -> None:
+    replace_with_copy(get_backup_path(machine, "data") / "etcd", machine.data_directory / "etcd")
+
+
+@contextmanager
+def damage_etcd_and_recover(testbed: Testbed, node_ids: list[int], change_disk: DiskChange) -> Iterator[None]:
+    """The other nodes keep running. The operator accepts no loss."""
+    with require_intact_result(testbed), replace_disks(testbed, node_ids, change_disk):
+        testbed.run_cluster_command("recover")
+        yield
+
+
+@contextmanager
+def restart_cut_off_nodes(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
+    with partition_nodes(testbed, node_ids):
+        with kill_nodes(testbed, node_ids):
+            pass
+        yield
