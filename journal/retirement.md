@@ -21,6 +21,9 @@ the members are fewer only after a `cluster remove`, and `clamp(previous, live, 
 
 - Without a record, as after an upgrade, the minimum starts at the member count, not the live count. An upgrade during an outage would otherwise shrink the cluster.
   Dead nodes that an earlier release has accumulated therefore still need `cluster remove`.
+- An added node raises the peak only after it has held its lease for five failure timeouts. The first version counted leases, and a killed node still has one when its
+  replacement registers: 12 nodes got a peak of 13, so one dead node stayed a member, and `fully_redundant` never returned. The nodes of `cluster init` count at once,
+  or an outage in the first 20 s would shrink the cluster.
 - Every node times the outages. With timers only on the coordinator, a fleet that replaces its oldest machine first often takes the coordinator, and restarts them.
 - A retired node that holds a lease is a member in every view at once; the record follows.
 - An accepted job still counts on the memory of retired nodes. Twelve nodes retire the first one that is down, and the job must not fail for that. Admission and

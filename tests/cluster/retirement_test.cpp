@@ -92,6 +92,13 @@ TEST(RetirementTest, FirstRecordCountsTheMembersThatAreDown) {
   EXPECT_EQ(plan_retirement(view, {0, 1}), (RetirementRecord{.min_member_count = 5}));
 }
 
+TEST(RetirementTest, OnlyStableMembersRaiseThePeak) {
+  ClusterView view{.retirement = RetirementRecord{.min_member_count = 11}};
+  for (NodeId node_id = 0; node_id < 13; ++node_id) view.nodes[node_id].alive = true;
+  EXPECT_EQ(plan_retirement(view, {}, /*stable_count=*/12).min_member_count, 11);
+  EXPECT_EQ(plan_retirement(view, {}, /*stable_count=*/13).min_member_count, 13);
+}
+
 TEST(RetirementTest, LiveMajorityOutlastsThreeReplacementsOfEveryNode) {
   std::mt19937 generator(1);
   for (std::size_t node_count = 3; node_count <= 40; ++node_count) {

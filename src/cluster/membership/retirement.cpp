@@ -12,7 +12,8 @@ std::size_t round_down_to_odd(std::size_t count) { return count == 0 ? 0 : (coun
 
 }  // namespace
 
-RetirementRecord plan_retirement(const ClusterView& view, const std::vector<NodeId>& lost_nodes) {
+RetirementRecord plan_retirement(const ClusterView& view, const std::vector<NodeId>& lost_nodes,
+                                 std::size_t stable_count) {
   RetirementRecord record;
   std::size_t member_count = 0;
   std::size_t live_count = 0;
@@ -22,8 +23,9 @@ RetirementRecord plan_retirement(const ClusterView& view, const std::vector<Node
     live_count += node.is_member() && node.has_lease() ? 1 : 0;
   }
   // Only a removal brings the members below the minimum, and so lowers it.
-  record.min_member_count = round_down_to_odd(std::clamp(
-      view.retirement ? view.retirement->min_member_count : member_count, live_count, member_count));
+  record.min_member_count =
+      round_down_to_odd(std::clamp(view.retirement ? view.retirement->min_member_count : member_count,
+                                   std::min(live_count, stable_count), member_count));
   for (const NodeId node_id : lost_nodes) {
     if (member_count == record.min_member_count) break;
     record.retired_nodes.insert(node_id);
@@ -35,16 +37,24 @@ RetirementRecord plan_retirement(const ClusterView& view, const std::vector<Node
 void RetirementManager::retire_lost_members() {
   const auto view = context_.views.get_value();
   std::set<NodeId> down_members;
+  std::set<NodeId> live_members;
   for (const auto& [node_id, node] : view->nodes) {
-    if (context_.registration.is_connected() && node.is_member() && !node.has_lease())
-      down_members.insert(node_id);
+    if (context_.registration.is_connected() && node.is_member())
+      (node.has_lease() ? live_members : down_members).insert(node_id);
   }
   const Clock::time_point now = Clock::now();
   outage_timers_.update_timers(down_members, now);
+  lease_timers_.update_timers(live_members, now);
   if (!view->is_coordinator(context_.config.address.id)) return;
 
-  const RetirementRecord record = plan_retirement(
-      *view, outage_timers_.list_started_before(now - get_replacement_delay(context_.config)));
+  const Clock::time_point cutoff_time = now - get_replacement_delay(context_.config);
+  // The nodes of `cluster init` replace no other, so they are stable at once.
+  const auto is_added = [&](NodeId node_id) { return node_id >= context_.config.initial_hosts.size(); };
+  const std::size_t stable_count =
+      std::ranges::count_if(live_members, std::not_fn(is_added)) +
+      std::ranges::count_if(lease_timers_.list_started_before(cutoff_time), is_added);
+  const RetirementRecord record =
+      plan_retirement(*view, outage_timers_.list_started_before(cutoff_time), stable_count);
   if (record == view->retirement) return;
   const Transaction update{
       {view->coordinator->get_fence(),

@@ -8,7 +8,10 @@
 namespace dfamin {
 
 /// Returns the record that should follow that of `view`. `lost_nodes` are in the order of their retirement.
-RetirementRecord plan_retirement(const ClusterView& view, const std::vector<NodeId>& lost_nodes);
+/// `stable_count` members have held their lease for the replacement delay. Only those raise the peak, because
+/// a dead node can still hold its lease when its replacement registers.
+RetirementRecord plan_retirement(const ClusterView& view, const std::vector<NodeId>& lost_nodes,
+                                 std::size_t stable_count = SIZE_MAX);
 
 /// Every node times the outages, so that the retirement of a coordinator's predecessors does not start over.
 class RetirementManager {
@@ -21,6 +24,7 @@ class RetirementManager {
  private:
   const MembershipContext context_;
   OutageTimers outage_timers_;
+  OutageTimers lease_timers_;  ///< Of the members that hold their lease.
 };
 
 }  // namespace dfamin
