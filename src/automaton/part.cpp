@@ -123,7 +123,7 @@ std::optional<PartFormat> find_part_format(const fs::path& path) {
   return std::nullopt;
 }
 
-StateRange select_part_range(std::string_view selector, StateNumber state_count) {
+PartSelector parse_part_selector(std::string_view selector) {
   const std::size_t slash = selector.find('/');
   const std::optional<std::uint32_t> index = parse_number<std::uint32_t>(selector.substr(0, slash));
   const std::optional<std::uint32_t> count = slash == std::string_view::npos
@@ -132,10 +132,14 @@ StateRange select_part_range(std::string_view selector, StateNumber state_count)
   if (!index || !count || *index >= *count) {
     throw InvalidInputError(fmt::format("part is \"{}\", expected I/N with 0 <= I < N", selector));
   }
+  return {*index, *count};
+}
+
+StateRange PartSelector::get_range(StateNumber state_count) const {
   const auto get_first_state = [&](std::uint64_t part_index) {
-    return static_cast<StateNumber>(Uint128{part_index} * state_count / *count);
+    return static_cast<StateNumber>(Uint128{part_index} * state_count / count);
   };
-  return {get_first_state(*index), get_first_state(*index + 1) - get_first_state(*index)};
+  return {get_first_state(index), get_first_state(index + 1) - get_first_state(index)};
 }
 
 Bytes encode_part_header(const Part& part) {

@@ -28,8 +28,8 @@ struct Part {
   Shape shape;
   StateRange range;
   PartFormat format;
-  std::shared_ptr<const DenseRows32> rows;  ///< If set, the valid rows of `range`, and no file is read.
-  FileVersion version;                      ///< Of the file that the header came from.
+  std::shared_ptr<DenseRows32> rows;  ///< If set, the valid rows of `range`, and no file is read.
+  FileVersion version;                ///< Of the file that the header came from.
 
   InputFile get_file() const { return {path, version}; }
 };
@@ -46,8 +46,21 @@ struct ReadOptions {
 /// Returns the format that the extension of `path` stands for: .dfa, .edges, .dfa.zst or .edges.zst.
 std::optional<PartFormat> find_part_format(const std::filesystem::path& path);
 
-/// Returns range I of N ranges of nearly equal size, for the `selector` "I/N". It may be empty.
-StateRange select_part_range(std::string_view selector, StateNumber state_count);
+/// Part `index` of `count`.
+struct PartSelector {
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+
+  /// The ranges have nearly equal sizes, and may be empty.
+  StateRange get_range(StateNumber state_count) const;
+};
+
+/// `selector` is "I/N".
+PartSelector parse_part_selector(std::string_view selector);
+
+inline StateRange select_part_range(std::string_view selector, StateNumber state_count) {
+  return parse_part_selector(selector).get_range(state_count);
+}
 
 Bytes encode_part_header(const Part& part);
 

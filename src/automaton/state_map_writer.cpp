@@ -1,5 +1,7 @@
 #include "automaton/state_map_writer.h"
 
+#include <array>
+
 #include "automaton/digest.h"
 #include "automaton/part_sink.h"
 #include "automaton/state_column.h"
@@ -16,7 +18,16 @@ void StateMapWriter::add_piece(const Piece& piece) {
     file_->append_bytes(
         std::as_bytes(std::span(entries).subspan(range.first_state - piece.first_state, range.row_count)));
   };
-  if (entry_width_ == IdWidth::k32) {
+  if (!state_ids_.empty()) {
+    const Buffer<std::uint64_t> outputs =
+        convert_state_column<std::uint64_t>(std::move(records), piece.row_count);
+    Buffer<std::uint64_t> entries;
+    // An added dead state has no ID, and no entry.
+    for (StateNumber state = range.first_state; state < std::min(range.get_end_state(), state_ids_.size());
+         ++state)
+      entries.append(std::array{state_ids_[state], outputs[state - piece.first_state]});
+    file_->append_bytes(std::as_bytes(std::span(entries)));
+  } else if (entry_width_ == IdWidth::k32) {
     append_entries(convert_state_column<std::uint32_t>(std::move(records), piece.row_count));
   } else {
     append_entries(convert_state_column<std::uint64_t>(std::move(records), piece.row_count));

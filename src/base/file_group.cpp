@@ -191,19 +191,21 @@ std::unique_ptr<AtomicFile> make_atomic_file(const fs::path& path, std::string_v
 }
 
 void commit_file_group(FileGroup group) {
-  const auto& [state_map, report] = group.derived_files;
+  const auto& [state_map, label_table, report] = group.derived_files;
   const auto is_streamed = [](const auto& file) { return file && file->get_path() == kStandardStreamPath; };
   std::vector<AtomicFile*> derived_files;
   std::optional<GroupLock> lock;
   fs::path main_content;
   struct stat old_main {};
   struct stat new_main {};
-  for (AtomicFile* file : {state_map.get(), report.get()}) {
+  for (AtomicFile* file : {state_map.get(), label_table.get(), report.get()}) {
     if (file == nullptr || is_streamed(file)) continue;
     file->sync_to_disk();  // A kill during the long syncs leaves no named temporary file.
     derived_files.push_back(file);
   }
-  if (is_streamed(state_map)) state_map->commit_file();  // If its reader fails, no file has changed.
+  for (AtomicFile* file : {state_map.get(), label_table.get()}) {
+    if (is_streamed(file)) file->commit_file();  // If its reader fails, no file has changed.
+  }
   if (group.main_file->get_path() != kStandardStreamPath) {
     main_content = group.main_file->stage_file();
     new_main = read_status(main_content);

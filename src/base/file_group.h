@@ -18,6 +18,7 @@ struct CompanionFile {
 /// Files that describe the main file. Each may be null.
 struct DerivedFiles {
   std::unique_ptr<AtomicFile> state_map;
+  std::unique_ptr<AtomicFile> label_table;
   std::unique_ptr<AtomicFile> report;  ///< Appears last.
 };
 

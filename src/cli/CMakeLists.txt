@@ -21,6 +21,7 @@ target_link_libraries(dfamin PRIVATE
   dfamin_cluster
   dfamin_generate
   dfamin_interchange
+  dfamin_matching
   dfamin_node
   spdlog::spdlog
 )

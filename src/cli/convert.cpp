@@ -12,23 +12,24 @@ namespace dfamin {
 namespace {
 
 struct ConvertOptions : InputOptions {
-  std::string output;
+  OutputPaths paths;
 };
 
 void run_convert(const ConvertOptions& options) {
-  repair_companions(options.output);  // It may be the input.
-  const Input input = open_automaton(options.inputs, options.text);
+  repair_companions(options.paths.output);  // It may be the input.
+  const Input input = open_automaton(options.inputs, options.text, options.thread_count);
   const Shape shape = input.parts[0].shape;
   TextOptions text = make_output_options(input, options.text);
   text.must_keep_states = true;
-  validate_output_paths({options.output}, text, input.files);
-  AutomatonWriter writer(options.output, shape, {0, shape.state_count}, options.thread_count, text);
+  validate_output_paths(options.paths, text, input.files);
+  DerivedFiles derived_files{.label_table = prepare_label_table(input, options.paths)};
+  AutomatonWriter writer(options.paths.output, shape, {0, shape.state_count}, options.thread_count, text);
   std::uint64_t digest = digest_shape(shape);
   for (const Part& part : input.parts) {
     digest += get_row_operations(shape).read_part_pieces(
         part, {options.thread_count}, [&](const Piece& piece) { writer.add_piece(piece); });
   }
-  writer.commit_file(digest);
+  writer.commit_file(digest, std::move(derived_files));
   nlohmann::ordered_json report = describe_input(input);
   report["digest"] = format_digest(digest);
   print_report(report, options.is_json);
@@ -41,9 +42,10 @@ void add_convert_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("convert", "Write an automaton as one file in another format");
   add_input_options(*command, *options);
   command
-      ->add_option("-o,--output", options->output,
+      ->add_option("-o,--output", options->paths.output,
                    "Output file, whose extension selects the format, or - for standard output")
       ->required();
+  add_label_table_output(*command, options->paths);
   command->callback([options] { run_convert(*options); });
 }
 

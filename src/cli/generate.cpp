@@ -1,9 +1,11 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "automaton/digest.h"
 #include "base/machine.h"
 #include "cli/local_commands.h"
 #include "generate/generator.h"
+#include "generate/shard_output.h"
 #include "interchange/automaton_writer.h"
 
 namespace dfamin {
@@ -16,16 +18,14 @@ struct GenerateOptions : LocalOptions {
   std::string output;
 };
 
-void run_generate(GenerateOptions options) {
-  options.generator.family = options.inputs.at(0);
-  options.generator.memory_limit_bytes = get_available_memory_bytes();
-  const StateRange range = select_part_range(options.part, options.generator.state_count);
-  const std::unique_ptr<Generator> generator = make_generator(options.generator);
-  const Shape shape = generator->get_shape();
+/// Each returns the fields that it adds to the report.
+nlohmann::ordered_json write_part(const GenerateOptions& options, const Generator& generator,
+                                  PartSelector part) {
+  const Shape shape = generator.get_shape();
+  const StateRange range = part.get_range(shape.state_count);
   const auto produce_rows = [&](StateNumber first_state, DenseRows& rows) {
-    generator->generate_rows(first_state, rows.get_row_count(), rows);
+    generator.generate_rows(first_state, rows.get_row_count(), rows);
   };
-
   AutomatonWriter writer(options.output, shape, range, options.thread_count);
   for (StateNumber remaining_count = range.row_count; remaining_count > 0;) {
     const StateNumber row_count = std::min(remaining_count, StateNumber{1} << get_chunk_bits(shape));
@@ -33,12 +33,29 @@ void run_generate(GenerateOptions options) {
     remaining_count -= row_count;
   }
   writer.commit_file();
-  print_report({{"state_count", shape.state_count},
-                {"minimal_state_count", generator->get_minimal_state_count()},
-                {"symbol_count", shape.symbol_count},
-                {"first_state", range.first_state},
-                {"row_count", range.row_count}},
-               options.is_json);
+  return {{"first_state", range.first_state}, {"row_count", range.row_count}};
+}
+
+nlohmann::ordered_json write_shard(const GenerateOptions& options, const Generator& generator,
+                                   PartSelector part) {
+  const auto [header, digest_share] =
+      write_generated_shard(options.output, generator, part, options.thread_count);
+  return {{"match_count", header.match_count},
+          {"transition_count", header.transition_count},
+          {"digest_share", format_digest(digest_share)}};
+}
+
+void run_generate(GenerateOptions options) {
+  options.generator.family = options.inputs.at(0);
+  options.generator.memory_limit_bytes = get_available_memory_bytes();
+  const PartSelector part = parse_part_selector(options.part);
+  const std::unique_ptr<Generator> generator = make_generator(options.generator);
+  nlohmann::ordered_json report = {{"state_count", generator->get_shape().state_count},
+                                   {"minimal_state_count", generator->get_minimal_state_count()},
+                                   {"symbol_count", generator->get_shape().symbol_count}};
+  const auto write_file = has_shard_extension(options.output) ? write_shard : write_part;
+  report.update(write_file(options, *generator, part));
+  print_report(report, options.is_json);
 }
 
 }  // namespace

@@ -33,6 +33,8 @@ int run_command(int argc, char** argv) {
   dfamin::add_info_command(app);
   dfamin::add_estimate_command(app);
   dfamin::add_convert_command(app);
+  dfamin::add_run_command(app);
+  dfamin::add_diff_command(app);
   dfamin::add_transfer_commands(app);
   dfamin::add_wait_command(app);
   dfamin::add_job_control_commands(app);
@@ -56,10 +58,11 @@ std::string describe_error(const std::exception& error, std::string_view command
 }
 
 int choose_exit_code(const std::exception& error, std::string_view command) {
-  constexpr int kNoVerdictExitCode = 3;  // For `verify`, EXIT_FAILURE means that the result is wrong.
+  constexpr int kNoVerdictExitCode = 3;  // For `verify` and `diff`, EXIT_FAILURE is a verdict.
   if (dynamic_cast<const dfamin::InvalidInputError*>(&error) != nullptr) return kBadInputExitCode;
-  const bool is_verdict = dynamic_cast<const dfamin::VerificationError*>(&error) != nullptr;
-  return command == "verify" && !is_verdict ? kNoVerdictExitCode : EXIT_FAILURE;
+  const bool is_verdict = dynamic_cast<const dfamin::VerificationError*>(&error) != nullptr ||
+                          dynamic_cast<const dfamin::ChangedRulesError*>(&error) != nullptr;
+  return (command == "verify" || command == "diff") && !is_verdict ? kNoVerdictExitCode : EXIT_FAILURE;
 }
 
 }  // namespace

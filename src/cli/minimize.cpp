@@ -78,16 +78,19 @@ unsigned choose_thread_count(const Shape& shape, unsigned max_thread_count) {
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
   repair_companions(options.paths.output);  // It may be the input.
-  const Input input = open_automaton(options.inputs, options.text);
+  Input input = open_automaton(options.inputs, options.text, options.thread_count);
   validate_job_size(input.parts[0]);
   const TextOptions text = make_output_options(input, options.text);
   validate_output_paths(options.paths, text, input.files);
   validate_state_map(options.paths, text, input.parts[0].shape.start_state);
+  DerivedFiles derived_files{.label_table = prepare_label_table(input, options.paths)};
   const unsigned thread_count = choose_thread_count(input.parts[0].shape, options.thread_count);
   MemoryStore store;
   const StoredInput stored =
       get_row_operations(input.parts[0].shape).store_parts(store, input.parts, {thread_count});
-  ResultWriter writer(store, options.paths, thread_count, text);
+  input.parts[0].rows.reset();
+  ResultWriter writer(store, options.paths, thread_count, text,
+                      input.shards ? input.shards->state_ids : std::span<const UserId>());
   const auto report_progress = [&](const Progress& progress) {
     timer.report_progress(progress);
     writer.reserve_states(progress.block_count, stored.automaton.shape.symbol_count);
@@ -97,7 +100,7 @@ void run_minimize(const MinimizeOptions& options) {
       store, stored.automaton, stored.checksum, thread_count, options.refine,
       {report_progress, report_quotient, select_thread_arena, log_retry}, options.min_id_width);
   timer.start_phase("write");
-  writer.commit_files(result);
+  writer.commit_files(result, std::move(derived_files));
   timer.start_phase(get_phase_name(Phase::kDone));
   nlohmann::ordered_json report = {{"state", "complete"},
                                    {"phase", get_phase_name(Phase::kDone)},
@@ -124,6 +127,7 @@ void add_minimize_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("minimize", "Minimize and verify an automaton in this process");
   add_input_options(*command, *options);
   add_output_options(*command, options->paths);
+  add_label_table_output(*command, options->paths);
   add_jumps_option(*command, options->refine.jump_mode);
   add_id_bits_option(*command, options->min_id_width);
   command->callback([options] { run_minimize(*options); });

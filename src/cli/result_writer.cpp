@@ -11,11 +11,12 @@ constexpr unsigned kMaxUncompressedThreadCount = 4;
 }  // namespace
 
 ResultWriter::ResultWriter(SegmentStore& store, OutputPaths paths, unsigned thread_count,
-                           TextOptions text_options)
+                           TextOptions text_options, std::span<const std::uint64_t> state_ids)
     : store_(store),
       paths_(std::move(paths)),
       thread_count_(thread_count),
-      text_options_(std::move(text_options)) {
+      text_options_(std::move(text_options)),
+      state_ids_(state_ids) {
   const std::optional<PartFormat> format = find_part_format(paths_.output);
   if (thread_count > 1 && format && !format->is_compressed) {
     thread_count_ = std::min(thread_count, kMaxUncompressedThreadCount);
@@ -36,9 +37,8 @@ void ResultWriter::start_writing(const Checkpoint& checkpoint) {
                               &ResultWriter::write_files, this, checkpoint, std::move(reserved_file_));
 }
 
-void ResultWriter::commit_files(const Checkpoint& verified) {
+void ResultWriter::commit_files(const Checkpoint& verified, DerivedFiles derived_files) {
   const PendingFiles files = pending_files_.get();
-  DerivedFiles derived_files;
   if (files.state_map) {
     files.state_map->validate_entries(verified.state_map_digest);
     derived_files.state_map = files.state_map->take_file();
@@ -54,8 +54,9 @@ ResultWriter::PendingFiles ResultWriter::write_files(const Checkpoint& checkpoin
                                                        text_options_, std::move(reserved_file))};
   visit_pieces(store_, output.rows, [&](const Piece& piece) { files.automaton->add_piece(piece); });
   if (!paths_.state_map.empty()) {
-    files.state_map = std::make_unique<StateMapWriter>(paths_.state_map, checkpoint.input.shape.state_count,
-                                                       StateRange{0, checkpoint.input.shape.state_count});
+    files.state_map =
+        std::make_unique<StateMapWriter>(paths_.state_map, checkpoint.input.shape.state_count,
+                                         StateRange{0, checkpoint.input.shape.state_count}, state_ids_);
     visit_pieces(store_, checkpoint.quotient.state_map,
                  [&](const Piece& piece) { files.state_map->add_piece(piece); });
   }

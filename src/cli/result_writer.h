@@ -14,7 +14,9 @@ namespace dfamin {
 /// `thread_count` above 1 they overlap the computation. No file appears before commit_files.
 class ResultWriter {
  public:
-  ResultWriter(SegmentStore& store, OutputPaths paths, unsigned thread_count, TextOptions text_options);
+  /// `state_ids` are passed to the StateMapWriter.
+  ResultWriter(SegmentStore& store, OutputPaths paths, unsigned thread_count, TextOptions text_options,
+               std::span<const std::uint64_t> state_ids = {});
 
   /// Announces that the result has at least `state_count` states.
   void reserve_states(std::uint64_t state_count, std::uint32_t symbol_count);
@@ -24,7 +26,7 @@ class ResultWriter {
 
   /// Finishes the files and gives them their names. Throws CorruptDataError unless the written rows and state
   /// map have the digests of `verified`.
-  void commit_files(const Checkpoint& verified);
+  void commit_files(const Checkpoint& verified, DerivedFiles derived_files = {});
 
  private:
   struct PendingFiles {
@@ -38,6 +40,7 @@ class ResultWriter {
   OutputPaths paths_;
   unsigned thread_count_;
   TextOptions text_options_;
+  std::span<const std::uint64_t> state_ids_;
   std::unique_ptr<AtomicFile> reserved_file_;
   std::optional<SpaceReserver> reserver_;
   std::future<PendingFiles> pending_files_;  ///< Last, because its destructor waits for write_files.

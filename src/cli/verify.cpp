@@ -10,7 +10,6 @@
 #include "interchange/line_reader.h"
 #include "interchange/symbol_table.h"
 #include "rows/row_digest.h"
-#include "rows/stored_automaton.h"
 
 namespace dfamin {
 namespace {
@@ -59,8 +58,10 @@ Input open_output(const VerifyOptions& options, const Input& input) {
   Input output;
   if (find_input_files(options.outputs).format == InputFormat::kAtt) {
     try {
-      output = open_automaton(options.outputs, {options.text.dialect, names, options.text.symbol_aliases,
-                                                /*lossy_table_path=*/"", /*may_renumber_states=*/true});
+      output = open_automaton(options.outputs,
+                              {options.text.dialect, names, options.text.symbol_aliases,
+                               /*lossy_table_path=*/"", /*may_renumber_states=*/true},
+                              options.thread_count);
     } catch (const UnknownSymbolError& error) {
       report_fault({has_names || !is_numeral(error.symbol) ? "symbol_names" : "symbol_count",
                     fmt::format("output has the symbol {}, which the input lacks{}", quote_text(error.symbol),
@@ -68,7 +69,7 @@ Input open_output(const VerifyOptions& options, const Input& input) {
                    input, options.is_json);
     }
   } else {
-    output = open_automaton(options.outputs, {options.text.dialect});
+    output = open_automaton(options.outputs, {options.text.dialect}, options.thread_count);
   }
   // For foma, the readers have decoded the tables, and the remaining escapes are literal.
   const auto decode_name = [&](const std::string& name) {
@@ -86,12 +87,17 @@ Input open_output(const VerifyOptions& options, const Input& input) {
 }
 
 void run_verify(const VerifyOptions& options) {
-  Input input = open_automaton(options.inputs, options.text);
+  Input input = open_automaton(options.inputs, options.text, options.thread_count);
   Input output = open_output(options, input);
-  Automaton original = load_parts(std::exchange(input.parts, {}), {options.thread_count});
-  Automaton result = load_parts(std::exchange(output.parts, {}), {options.thread_count});
+  Automaton original = take_automaton(input, options.thread_count);
+  Automaton result = take_automaton(output, options.thread_count);
   // The tools that write AT&T text, and this program too, renumber its states.
-  const ResultCheckOptions check{options.thread_count, /*should_check_numbering=*/!output.is_att()};
+  ResultCheckOptions check{options.thread_count, /*should_check_numbering=*/!output.is_att()};
+  if (input.shards) {
+    check.format_input_state = [&ids = input.shards->state_ids](StateNumber state) {
+      return state < ids.size() ? format_user_id(ids[state]) : "(the added dead state)";
+    };
+  }
   const nlohmann::ordered_json report = {
       {"verified", true},
       {"numbering_checked", check.should_check_numbering},

@@ -51,7 +51,8 @@ std::optional<ResultFault> find_unreachable_state(const Buffer<StateId>& state_m
   return make_reachability_fault(state);
 }
 
-std::optional<ResultFault> find_misnumbered_state(const Buffer<StateId>& state_map) {
+std::optional<ResultFault> find_misnumbered_state(const Buffer<StateId>& state_map,
+                                                  const ResultCheckOptions& options) {
   StateId next_number = 0;
   for (std::size_t state = 0; state < state_map.size(); ++state) {
     if (state_map[state] == next_number) ++next_number;
@@ -60,7 +61,7 @@ std::optional<ResultFault> find_misnumbered_state(const Buffer<StateId>& state_m
         "numbering",
         fmt::format("output is equivalent and minimal, but its states are not numbered in order of "
                     "their smallest reachable input state: input state {} is output state {}, expected {}",
-                    state, state_map[state], next_number)};
+                    options.format_input_state(state), state_map[state], next_number)};
   }
   return std::nullopt;
 }
@@ -95,7 +96,7 @@ std::optional<ResultFault> find_result_fault(Automaton input, Automaton output,
   std::optional<ResultFault> numbering_fault;
   if (const std::optional state_map = derive_state_map(input, output)) {
     if (auto fault = find_unreachable_state(*state_map, output.shape.state_count)) return fault;
-    if (options.should_check_numbering) numbering_fault = find_misnumbered_state(*state_map);
+    if (options.should_check_numbering) numbering_fault = find_misnumbered_state(*state_map, options);
   } else if (std::optional word = find_distinguishing_word(input, output)) {
     return ResultFault{"equivalence", "output is not equivalent", std::move(word)};
   }

@@ -1,6 +1,7 @@
 // The check of a result that comes without a state map or certificate.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "automaton/equivalence.h"
@@ -16,6 +17,10 @@ struct ResultFault {
 struct ResultCheckOptions {
   unsigned thread_count = 1;
   bool should_check_numbering = true;
+  /// Names an input state in a message.
+  std::function<std::string(StateNumber)> format_input_state = [](StateNumber state) {
+    return std::to_string(state);
+  };
 };
 
 /// Returns the first fault, in the order of ResultFault::check, or nothing if `output` is the result of

@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_rows)
+dfamin_add_module(dfamin_rows dfamin_shardfile)

@@ -1,23 +1,19 @@
 #include "interchange/content_hash.h"
 
-#include <xxhash.h>
-
 #include "automaton/part_stream.h"
+#include "automaton/stream_hash.h"
 #include "base/symbolic_links.h"
 
 namespace dfamin {
 
 std::uint64_t hash_content(const std::string& path) {
-  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(), XXH3_freeState);
-  if (!state) throw std::bad_alloc();
-  XXH3_64bits_reset(state.get());
+  StreamHash hash;
   PartStream stream{InputFile(path)};
   Bytes scratch;
   while (true) {
     const StreamSlice slice = stream.take_slice(kReadBlockBytes);
-    if (slice.get_size() == 0) return XXH3_64bits_digest(state.get());
-    XXH3_64bits_update(state.get(), slice.read_elements<std::byte>(0, slice.get_size(), scratch).data(),
-                       slice.get_size());
+    if (slice.get_size() == 0) return hash.get_hash();
+    hash.add_bytes(slice.read_elements<std::byte>(0, slice.get_size(), scratch));
   }
 }
 

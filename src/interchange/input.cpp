@@ -1,9 +1,10 @@
 #include "interchange/input.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "base/machine.h"
 #include "base/symbolic_links.h"
 #include "interchange/att_companion.h"
 #include "interchange/companion_search.h"
@@ -55,7 +56,7 @@ Part make_memory_part(const std::string& path, Automaton automaton) {
   return {.path = path,
           .shape = automaton.shape,
           .range = {0, automaton.shape.state_count},
-          .rows = std::make_shared<const DenseRows>(std::move(automaton.rows))};
+          .rows = std::make_shared<DenseRows>(std::move(automaton.rows))};
 }
 
 void read_edge_lists(Input& input) {
@@ -67,10 +68,27 @@ void read_edge_lists(Input& input) {
   input.parts = {make_memory_part(paths[0], read_csv(paths))};
 }
 
-}  // namespace
+void read_shards(Input& input, unsigned thread_count) {
+  auto [automaton, mapping] =
+      group_shards(open_shards(input.files), {thread_count, get_available_memory_bytes()});
+  input.parts = {make_memory_part(input.files[0], std::move(automaton))};
+  input.shards = std::make_shared<const ShardMapping>(std::move(mapping));
+}
 
-Input open_input(std::span<const std::string> paths, const TextOptions& options) {
-  const auto [format, files] = find_input_files(paths);
+[[noreturn]] void reject_shards(std::span<const std::string> paths) {
+  constexpr std::size_t kMaxListedPathCount = 4;
+  throw InvalidInputError(
+      fmt::format("{}: a cluster does not take shard files; use dfamin minimize, or first convert all shards "
+                  "of the input "
+                  "on one machine: dfamin convert {}{} -o input.dfa.zst --output-label-table labels.csv",
+                  paths[0], fmt::join(paths.first(std::min(paths.size(), kMaxListedPathCount)), " "),
+                  paths.size() > kMaxListedPathCount ? " ..." : ""));
+}
+
+/// `found` is the result of find_input_files for `paths`.
+Input open_files(std::span<const std::string> paths, const InputFiles& found, const TextOptions& options,
+                 unsigned thread_count) {
+  const auto& [format, files] = found;
   const std::vector<InputFile> versions(files.begin(), files.end());
   Input input{
       .symbol_names = options.symbol_names, .files = files, .protected_files = options.protected_files};
@@ -83,6 +101,8 @@ Input open_input(std::span<const std::string> paths, const TextOptions& options)
     input.file_state_count = acceptor.file_state_count;
   } else if (format == InputFormat::kPart) {
     input.parts = open_parts(files);
+  } else if (format == InputFormat::kShard) {
+    read_shards(input, thread_count);
   } else {
     read_edge_lists(input);
     // Unlike a missing part, a missing edge file can leave a valid automaton.
@@ -97,6 +117,19 @@ Input open_input(std::span<const std::string> paths, const TextOptions& options)
   for (const InputFile& file : versions) file.require_unchanged();
   for (const InputFile& file : input.protected_files) file.require_unchanged();
   return input;
+}
+
+}  // namespace
+
+Input open_input(std::span<const std::string> paths, const TextOptions& options) {
+  const InputFiles found = find_input_files(paths);
+  if (found.format == InputFormat::kShard) reject_shards(paths);
+  return open_files(paths, found, options, /*thread_count=*/1);
+}
+
+Input open_local_input(std::span<const std::string> paths, const TextOptions& options,
+                       unsigned thread_count) {
+  return open_files(paths, find_input_files(paths), options, thread_count);
 }
 
 }  // namespace dfamin

@@ -3,13 +3,15 @@
 
 #include "automaton/part.h"
 #include "interchange/text_format.h"
+#include "shardfile/grouping.h"
 
 namespace dfamin {
 
 struct Input {
-  std::vector<Part> parts;  ///< As from open_parts. Text is one part with all rows in memory.
+  std::vector<Part> parts;  ///< As from open_parts. Text or shard files are one part with its rows in memory.
   SymbolNames symbol_names;
   std::optional<StateNumber> file_state_count;  ///< Of AT&T text, before a sink is added.
+  std::shared_ptr<const ShardMapping> shards;   ///< Of shard files.
   std::vector<std::string> files;
   std::vector<InputFile> protected_files;  ///< Those of the options, and the implicit inputs.
 
@@ -17,7 +19,11 @@ struct Input {
 };
 
 /// Opens the result of find_input_files. Without names in `options`, parts and edge lists have those of the
-/// symbol tables beside them. Throws InvalidInputError.
+/// symbol tables beside them. Throws InvalidInputError, also for shard files, which a cluster cannot group.
 Input open_input(std::span<const std::string> paths, const TextOptions& options);
+
+/// As open_input, for a command that computes in this process. It groups shard files on `thread_count`
+/// threads.
+Input open_local_input(std::span<const std::string> paths, const TextOptions& options, unsigned thread_count);
 
 }  // namespace dfamin

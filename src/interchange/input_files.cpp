@@ -13,6 +13,7 @@
 #include "interchange/csv_parser.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/text_format.h"
+#include "shardfile/shard_file.h"
 
 namespace dfamin {
 namespace {
@@ -48,6 +49,15 @@ bool has_part_magic(std::string_view prefix) {
   return prefix.starts_with("DFATABLE") || prefix.starts_with("DFAEDGES");
 }
 
+bool has_binary_magic(std::string_view prefix) {
+  return has_part_magic(prefix) || prefix.starts_with(kShardMagic);
+}
+
+std::string_view get_format_name(InputFormat format) {
+  constexpr std::array kNames = {"a part", "a shard file", "AT&T text", "an edge list"};
+  return kNames.at(static_cast<std::size_t>(format));
+}
+
 bool is_text(std::string_view prefix) {
   return prefix.starts_with("\xFF\xFE") || prefix.starts_with("\xFE\xFF") ||
          prefix.find('\0') == std::string_view::npos;
@@ -57,25 +67,6 @@ void reject_foreign_format(const std::string& path, std::string_view prefix) {
   for (const auto& [magic, description] : kForeignFormats) {
     if (prefix.starts_with(magic)) throw InvalidInputError(fmt::format("{}: file is {}", path, description));
   }
-}
-
-/// The content decides where it can. An extension says whether text is meant, because a damaged part or any
-/// other file may happen to be valid AT&T text.
-InputFormat detect_format(const std::string& path) {
-  const std::string prefix = read_prefix(path);
-  if (has_part_magic(prefix)) return InputFormat::kPart;
-  reject_foreign_format(path, prefix);
-  const std::optional format = find_text_format(path);
-  if (format == TextFormat::kDot)
-    throw InvalidInputError(fmt::format("{}: DOT is an output format only", path));
-  if (is_edge_list(format)) return InputFormat::kEdgeList;
-  // The empty language would hide the failure of the command before the pipe.
-  if (path == kStandardStreamPath && prefix.empty()) throw InvalidInputError("standard input is empty");
-  if (format || path == kStandardStreamPath)
-    return CsvParser::has_header(path) ? InputFormat::kEdgeList : InputFormat::kAtt;
-  if (!is_text(prefix) || std::string_view("DFATABLE").starts_with(prefix)) return InputFormat::kPart;
-  if (CsvParser::has_header(path)) return InputFormat::kEdgeList;
-  throw InvalidInputError(fmt::format("{}: file is text, not a part; rename it to .att or .csv", path));
 }
 
 bool is_hidden(const fs::path& path) { return path.filename().string().starts_with('.'); }
@@ -97,7 +88,7 @@ bool is_marker(const fs::path& path) {
 }
 
 bool has_input_extension(const std::string& path) {
-  return find_part_format(path) || is_edge_list(find_text_format(path)) ||
+  return find_part_format(path) || has_shard_extension(path) || is_edge_list(find_text_format(path)) ||
          parse_file_extension(path).format == ".att";
 }
 
@@ -106,13 +97,13 @@ void require_data_file(const std::string& path) {
   if (std::error_code ignored; fs::is_regular_file(path, ignored)) {
     if (has_input_extension(path)) return;
     const std::string prefix = read_prefix(path);
-    if (has_part_magic(prefix) || (is_text(prefix) && CsvParser::has_rows(path))) return;
+    if (has_binary_magic(prefix) || (is_text(prefix) && CsvParser::has_rows(path))) return;
     reject_foreign_format(path, prefix);
   }
-  throw InvalidInputError(
-      fmt::format("{}: not a readable part, edge list or AT&T file; move it out of the input directory, or "
-                  "name the input files instead of their directory",
-                  path));
+  throw InvalidInputError(fmt::format(
+      "{}: not a readable part, shard file, edge list or AT&T file; move it out of the input directory, or "
+      "name the input files instead of their directory",
+      path));
 }
 
 void erase_symbol_tables(std::vector<std::string>& paths) {
@@ -146,20 +137,41 @@ std::vector<std::string> list_directory_inputs(const std::string& directory) {
 std::vector<std::string> list_data_files(const std::string& directory) {
   std::vector<std::string> paths = list_directory_inputs(directory);
   erase_symbol_tables(paths);
-  // Beside parts, a hidden entry is taken to be a part that is being written. Unlike a missing edge file, a
-  // missing part is always detected, as a gap.
+  // Beside parts or shard files, a hidden entry is taken to be one that is being written. Unlike a missing
+  // edge file, a missing part or shard is always detected.
   const auto first_visible = std::ranges::find_if_not(paths, is_hidden);
   if (first_visible == paths.end()) {
     throw InvalidInputError(
-        fmt::format("{}: directory has no .dfa, .edges, .csv, .tsv or .att file", directory));
+        fmt::format("{}: directory has no .dfa, .edges, .shard, .csv, .tsv or .att file", directory));
   }
   require_data_file(*first_visible);
-  if (has_part_magic(read_prefix(*first_visible))) std::erase_if(paths, is_hidden);
+  if (has_binary_magic(read_prefix(*first_visible))) std::erase_if(paths, is_hidden);
   std::ranges::for_each(paths, require_data_file);
   return paths;
 }
 
 }  // namespace
+
+// The content decides where it can. An extension says whether text is meant, because a damaged part or any
+// other file may happen to be valid AT&T text.
+InputFormat detect_format(const std::string& path) {
+  const std::string prefix = read_prefix(path);
+  if (has_part_magic(prefix)) return InputFormat::kPart;
+  if (prefix.starts_with(kShardMagic)) return InputFormat::kShard;
+  reject_foreign_format(path, prefix);
+  if (has_shard_extension(path)) return InputFormat::kShard;
+  const std::optional format = find_text_format(path);
+  if (format == TextFormat::kDot)
+    throw InvalidInputError(fmt::format("{}: DOT is an output format only", path));
+  if (is_edge_list(format)) return InputFormat::kEdgeList;
+  // The empty language would hide the failure of the command before the pipe.
+  if (path == kStandardStreamPath && prefix.empty()) throw InvalidInputError("standard input is empty");
+  if (format || path == kStandardStreamPath)
+    return CsvParser::has_header(path) ? InputFormat::kEdgeList : InputFormat::kAtt;
+  if (!is_text(prefix) || std::string_view("DFATABLE").starts_with(prefix)) return InputFormat::kPart;
+  if (CsvParser::has_header(path)) return InputFormat::kEdgeList;
+  throw InvalidInputError(fmt::format("{}: file is text, not a part; rename it to .att or .csv", path));
+}
 
 InputFiles find_input_files(std::span<const std::string> paths) {
   InputFiles files;
@@ -175,10 +187,11 @@ InputFiles find_input_files(std::span<const std::string> paths) {
   if (files.paths.empty()) throw InvalidInputError("no input file is given");
   files.format = detect_format(files.paths[0]);
   for (const std::string& path : std::span(files.paths).subspan(1)) {
-    if (detect_format(path) != files.format) {
-      throw InvalidInputError(fmt::format(
-          "{} and {}: input mixes formats, which cannot be combined; name the files of one automaton",
-          files.paths[0], path));
+    if (const InputFormat format = detect_format(path); format != files.format) {
+      throw InvalidInputError(
+          fmt::format("{} and {}: input mixes formats, which cannot be combined: {} and {}; name the files "
+                      "of one automaton",
+                      files.paths[0], path, get_format_name(files.format), get_format_name(format)));
     }
     if (files.format == InputFormat::kAtt) {
       throw InvalidInputError(

@@ -12,6 +12,7 @@
 #include "interchange/csv.h"
 #include "interchange/csv_parser.h"
 #include "interchange/symbol_table.h"
+#include "shardfile/shard_file.h"
 
 namespace dfamin {
 namespace {
@@ -21,8 +22,8 @@ namespace fs = std::filesystem;
 bool is_foreign_format(const std::string& extension) {
   static const std::set<std::string> kExtensions = {
       // Automata.
-      ".anml", ".aut", ".ba", ".far", ".foma", ".fomabin", ".fsa", ".fsm", ".fst", ".hfst", ".hfstol", ".hoa",
-      ".jff", ".mata", ".mnrl", ".nfa", ".ofst", ".ol", ".sym", ".syms", ".tmb", ".vtf", ".wfst",
+      ".anml", ".aut", ".ba", ".dfz", ".far", ".foma", ".fomabin", ".fsa", ".fsm", ".fst", ".hfst", ".hfstol",
+      ".hoa", ".jff", ".mata", ".mnrl", ".nfa", ".ofst", ".ol", ".sym", ".syms", ".tmb", ".vtf", ".wfst",
       // Graphs, documents and images.
       ".gexf", ".gif", ".gml", ".graphml", ".htm", ".html", ".jpeg", ".jpg", ".md", ".mmd", ".pdf", ".png",
       ".ps", ".svg", ".tex", ".text",
@@ -37,11 +38,19 @@ bool is_foreign_format(const std::string& extension) {
 
 void validate_state_map_extension(const std::string& path) {
   const auto [format, compression] = parse_file_extension(path);
-  if (is_foreign_format(format) || find_text_format(path) || find_part_format(path) || !compression.empty()) {
+  if (is_foreign_format(format) || find_text_format(path) || find_part_format(path) ||
+      has_shard_extension(path) || !compression.empty()) {
     throw InvalidInputError(
-        fmt::format("{}: a state map is raw 32-bit integers, not {}{}; use an extension such as .map", path,
-                    format, compression));
+        fmt::format("{}: a state map is raw integers, not {}{}; use an extension such as .map", path, format,
+                    compression));
   }
+}
+
+void validate_label_table_extension(const std::string& path) {
+  const auto [format, compression] = parse_file_extension(path);
+  if (path == kStandardStreamPath || (format == ".csv" && (compression.empty() || compression == ".zst")))
+    return;
+  throw InvalidInputError(fmt::format("{}: a label table must have the extension .csv or .csv.zst", path));
 }
 
 void reject_edge_list(const std::string& label_path) {
@@ -65,7 +74,8 @@ std::optional<TextFormat> select_output_format(const std::string& path, const Te
     return is_att ? std::optional(TextFormat::kAtt) : std::nullopt;
   }
   const auto [format, compression] = parse_file_extension(path);
-  if (is_foreign_format(format) || (!compression.empty() && compression != ".zst")) {
+  if (is_foreign_format(format) || has_shard_extension(path) ||
+      (!compression.empty() && compression != ".zst")) {
     throw InvalidInputError(
         fmt::format("{}: cannot write {}{} files, expected .dfa, .edges, .att, .txt, .csv, .tsv, .dot or "
                     ".gv, and .zst for "
@@ -110,10 +120,11 @@ void validate_output_paths(const OutputPaths& paths, const TextOptions& options,
     const std::string table = get_symbol_table_path(output_paths.back());
     add_file(table, LinkPolicy::kReplace, is_input(table) || is_same_file(table, options.lossy_table_path));
   }
-  for (const std::string& file : {paths.state_map, paths.report}) {
+  for (const std::string& file : {paths.state_map, paths.report, paths.label_table}) {
     if (!file.empty()) add_file(file, LinkPolicy::kFollow, is_input(file) || options.is_protected(file));
   }
   validate_state_map_extension(paths.state_map);
+  if (!paths.label_table.empty()) validate_label_table_extension(paths.label_table);
   if (!paths.report.empty() && fs::path(paths.report).extension() != ".json")
     throw InvalidInputError(fmt::format("{}: a report must have the extension .json", paths.report));
 }

@@ -19,6 +19,22 @@ auto convert_errors(const Function& function) {
   }
 }
 
+template <typename Writer>
+std::unique_ptr<Writer> take_open_writer(std::unique_ptr<Writer>& pointer) {
+  if (!pointer) throw InvalidInputError("writer was committed, was moved or has failed");
+  return std::move(pointer);
+}
+
+/// Calls `function` with the writer, and converts its exceptions. One of them leaves `pointer` null.
+template <typename Writer>
+void use_open_writer(std::unique_ptr<Writer>& pointer, const auto& function) {
+  convert_errors([&] {
+    std::unique_ptr writer = take_open_writer(pointer);
+    function(*writer);
+    pointer = std::move(writer);
+  });
+}
+
 inline TableShape export_shape(const Shape& shape) {
   const IdShape narrow_shape = IdShape::narrow_shape(shape);
   return {narrow_shape.state_count, narrow_shape.symbol_count, narrow_shape.start_state};

@@ -20,8 +20,8 @@ std::uint64_t get_shape_share(const Part& part) {
 std::vector<Part> open_part_files(const std::vector<std::filesystem::path>& paths) {
   const InputFiles files = find_input_files(std::vector<std::string>(paths.begin(), paths.end()));
   if (files.format != InputFormat::kPart) {
-    throw InvalidInputError(
-        fmt::format("{}: file is text, expected a part; use dfamin convert", files.paths[0]));
+    throw InvalidInputError(fmt::format("{}: file is {}, expected a part; use dfamin convert", files.paths[0],
+                                        files.format == InputFormat::kShard ? "a shard file" : "text"));
   }
   return open_parts(files.paths);
 }
@@ -50,12 +50,6 @@ class PartFileWriter::Implementation {
       : part_(std::move(part)),
         writer_(part_.path, part_.shape, part_.range, thread_count),
         pending_{.symbol_count = part_.shape.symbol_count} {}
-
-  /// Takes `pointer`, so that a failed call leaves it null.
-  static std::unique_ptr<Implementation> take_open_writer(std::unique_ptr<Implementation>& pointer) {
-    if (!pointer) throw InvalidInputError("writer was committed, was moved or has failed");
-    return std::move(pointer);
-  }
 
   void add_rows(std::span<const Label> labels, std::span<const StateId> targets) {
     if (labels.size() > part_.range.row_count - row_count_) reject_row_count(row_count_ + labels.size());
@@ -109,15 +103,11 @@ PartFileWriter& PartFileWriter::operator=(PartFileWriter&&) noexcept = default;
 PartFileWriter::~PartFileWriter() = default;
 
 void PartFileWriter::add_rows(std::span<const std::uint32_t> labels, std::span<const std::uint32_t> targets) {
-  convert_errors([&] {
-    std::unique_ptr writer = Implementation::take_open_writer(implementation_);
-    writer->add_rows(labels, targets);
-    implementation_ = std::move(writer);
-  });
+  use_open_writer(implementation_, [&](Implementation& writer) { writer.add_rows(labels, targets); });
 }
 
 std::uint64_t PartFileWriter::commit_file() {
-  return convert_errors([&] { return Implementation::take_open_writer(implementation_)->commit_file(); });
+  return convert_errors([&] { return take_open_writer(implementation_)->commit_file(); });
 }
 
 std::uint64_t write_table_file(const std::filesystem::path& path, const Table& table, unsigned thread_count) {

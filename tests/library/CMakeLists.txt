@@ -1,4 +1,4 @@
-dfamin_add_test(library SOURCES library_test.cpp LIBRARIES dfamin_library)
+dfamin_add_test(library SOURCES library_test.cpp shards_test.cpp LIBRARIES dfamin_library PkgConfig::xxhash)
 
 # The integration tests build the example against an installed copy. This target gives the linter its flags.
 add_executable(minimize_file EXCLUDE_FROM_ALL "${PROJECT_SOURCE_DIR}/examples/library/minimize_file.cpp")

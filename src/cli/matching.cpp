@@ -1,0 +1,224 @@
+// `dfamin run` and `dfamin diff`.
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+#include <variant>
+
+#include "base/machine.h"
+#include "base/ordered_pipeline.h"
+#include "base/units.h"
+#include "cli/local_commands.h"
+#include "cli/shared_options.h"
+#include "cli/standard_streams.h"
+#include "interchange/rule_tables.h"
+#include "matching/payload_scan.h"
+#include "matching/rule_diff.h"
+#include "matching/table_matcher.h"
+
+namespace dfamin {
+namespace {
+
+/// An empty path stands for none.
+struct TablePaths {
+  std::string label_table;
+  std::string byte_classes;
+};
+
+struct MatcherOptions {
+  TextOptions text;
+  TablePaths tables;
+  bool are_labels_rule_ids = false;
+  unsigned thread_count = 1;
+  bool is_json = false;
+};
+
+struct RunOptions : MatcherOptions {
+  std::string automaton;
+  std::vector<std::string> payloads;
+};
+
+/// One automaton of `diff`, with the tables that replace the common ones.
+struct DiffSide {
+  std::string automaton;
+  TablePaths tables;
+};
+
+struct DiffOptions : MatcherOptions {
+  DiffSide old_side;
+  DiffSide new_side;
+  std::uint64_t memory_mib = 0;
+};
+
+void add_table_options(CLI::App& command, const std::string& prefix, const std::string& owner,
+                       TablePaths& paths) {
+  command.add_option(prefix + "label-table", paths.label_table, "CSV of label,rule_id for " + owner)
+      ->type_name("FILE");
+  command.add_option(prefix + "byte-classes", paths.byte_classes, "CSV of byte,symbol for " + owner)
+      ->type_name("FILE");
+}
+
+void add_matcher_options(CLI::App& command, const std::string& owner, MatcherOptions& options) {
+  add_table_options(command, "--", owner, options.tables);
+  command.add_flag("--labels-are-rule-ids", options.are_labels_rule_ids,
+                   "Without a label table, take each nonzero label as a rule ID");
+  add_text_options(command, options.text);
+  add_thread_option(command, options.thread_count);
+  command.add_flag("--json", options.is_json, "Print the report as JSON");
+}
+
+void require_one_standard_input(const std::vector<std::string>& paths) {
+  if (std::ranges::count(paths, kStandardStreamPath) > 1)
+    throw InvalidInputError("standard input is named more than once");
+}
+
+/// Throws unless `table_path` is empty or one of the automata needs it.
+void require_used_table(const std::string& table_path, bool is_used) {
+  if (table_path.empty() || is_used) return;
+  throw InvalidInputError(fmt::format(
+      "{}: label table is not used: shard files have their own rules, and an automaton takes one table",
+      table_path));
+}
+
+std::optional<LabelTable> load_label_table(const Input& input, const std::string& table_path,
+                                           const MatcherOptions& options) {
+  if (input.shards) return input.shards->label_table;
+  if (!table_path.empty()) return read_label_table(table_path);
+  if (options.are_labels_rule_ids) return std::nullopt;
+  throw InvalidInputError(
+      fmt::format("{}: automaton has labels but no rule IDs; add --label-table FILE or --labels-are-rule-ids",
+                  input.files[0]));
+}
+
+ByteClasses load_byte_classes(const Input& input, const std::string& path) {
+  const std::uint32_t symbol_count = input.parts[0].shape.symbol_count;
+  if (!path.empty()) return read_byte_classes(path, symbol_count);
+  if (input.is_att() || !input.symbol_names.empty()) {
+    throw InvalidInputError(fmt::format(
+        "{}: symbols of AT&T text or with names are not numbered by byte; add --byte-classes FILE",
+        input.files[0]));
+  }
+  return make_identity_classes(symbol_count);
+}
+
+std::unique_ptr<Matcher> load_matcher(Input input, const TablePaths& tables, const MatcherOptions& options) {
+  std::optional label_table = load_label_table(input, tables.label_table, options);
+  const ByteClasses classes = load_byte_classes(input, tables.byte_classes);
+  return make_table_matcher(take_automaton(input, options.thread_count), std::move(label_table),
+                            tables.label_table, classes);
+}
+
+void run_payloads(const RunOptions& options) {
+  std::vector<std::string> paths = options.payloads;
+  paths.insert(paths.end(), {options.automaton, options.tables.label_table, options.tables.byte_classes});
+  require_one_standard_input(paths);
+  Input input = open_automaton({options.automaton}, options.text, options.thread_count);
+  require_used_table(options.tables.label_table, !input.shards);
+  const std::unique_ptr matcher = load_matcher(std::move(input), options.tables, options);
+
+  std::vector<std::vector<RuleId>> results;
+  OrderedPipeline<std::monostate, std::vector<RuleId>> pipeline(
+      options.thread_count, [&](std::vector<RuleId> rule_ids) { results.push_back(std::move(rule_ids)); });
+  for (const std::string& path : options.payloads)
+    pipeline.submit_task([&](std::monostate& /*scratch*/) { return scan_payload(*matcher, path); });
+  pipeline.drain_results();
+
+  nlohmann::ordered_json payloads = nlohmann::ordered_json::array();
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    payloads.push_back({{"path", options.payloads[index]}, {"rule_ids", results[index]}});
+    if (options.is_json) continue;
+    fmt::print("{}: {}\n", options.payloads[index],
+               results[index].empty() ? "no match" : fmt::to_string(fmt::join(results[index], " ")));
+  }
+  if (options.is_json) print_report({{"payloads", payloads}}, options.is_json);
+}
+
+void print_changes(std::span<const ChangedRule> changes, bool is_json) {
+  nlohmann::ordered_json changed_rules = nlohmann::ordered_json::array();
+  for (const auto& [rule_id, payload, is_reported_by_new] : changes) {
+    const std::string hex = absl::BytesToHexString(payload);
+    const std::string side = is_reported_by_new ? "new" : "old";
+    changed_rules.push_back({{"rule_id", rule_id}, {"payload", hex}, {"reported_by", side}});
+    if (is_json) continue;
+    fmt::print("rule {}: only the {} automaton reports it for \"{}\" (hex {})\n", rule_id, side,
+               absl::CEscape(payload), hex.empty() ? "empty" : hex);
+  }
+  if (is_json) {
+    print_report({{"changed_rules", changed_rules}}, is_json);
+  } else if (changes.empty()) {
+    fmt::print("no rule has changed\n");
+  }
+}
+
+void run_diff(const DiffOptions& options) {
+  const auto& [old_path, old_tables] = options.old_side;
+  const auto& [new_path, new_tables] = options.new_side;
+  require_one_standard_input({old_path, new_path, old_tables.label_table, new_tables.label_table,
+                              options.tables.label_table, old_tables.byte_classes, new_tables.byte_classes,
+                              options.tables.byte_classes});
+  bool uses_common_table = false;
+  std::uint64_t table_bytes = 0;
+  const auto load_side = [&](const DiffSide& side) {
+    Input input = open_automaton({side.automaton}, options.text, options.thread_count);
+    TablePaths tables = side.tables;
+    require_used_table(tables.label_table, !input.shards);
+    if (tables.byte_classes.empty()) tables.byte_classes = options.tables.byte_classes;
+    if (tables.label_table.empty() && !input.shards) {
+      tables.label_table = options.tables.label_table;
+      uses_common_table = true;
+    }
+    const Shape& shape = input.parts[0].shape;
+    table_bytes += shape.state_count * get_table_row_size(shape.symbol_count, IdWidth::k32);
+    // Each table alone is checked when it is allocated.
+    if (table_bytes > get_available_memory_bytes()) {
+      throw OutOfMemoryError(
+          fmt::format("{}: out of memory: the tables need at least {}, but this machine has {}",
+                      side.automaton, format_bytes(static_cast<double>(table_bytes)),
+                      format_bytes(static_cast<double>(get_available_memory_bytes()))));
+    }
+    return load_matcher(std::move(input), tables, options);
+  };
+  const std::unique_ptr old_matcher = load_side(options.old_side);
+  const std::unique_ptr new_matcher = load_side(options.new_side);
+  require_used_table(options.tables.label_table, uses_common_table);
+
+  // A quarter is left to the system and to other processes.
+  const std::uint64_t pair_bytes = options.memory_mib != 0
+                                       ? options.memory_mib << 20
+                                       : (get_available_memory_bytes() - table_bytes) / 4 * 3;
+  const std::vector<ChangedRule> changes = find_changed_rules(*old_matcher, *new_matcher, pair_bytes);
+  print_changes(changes, options.is_json);
+  if (changes.empty()) return;
+  flush_standard_output();
+  throw ChangedRulesError(
+      fmt::format("{} {} changed", changes.size(), changes.size() == 1 ? "rule has" : "rules have"));
+}
+
+}  // namespace
+
+void add_run_command(CLI::App& app) {
+  const auto options = std::make_shared<RunOptions>();
+  CLI::App* command = app.add_subcommand("run", "Report the rules that payloads match");
+  command->add_option("AUTOMATON", options->automaton, "File or directory of one automaton")->required();
+  command->add_option("PAYLOAD", options->payloads, "Files of bytes, or - for standard input")->required();
+  add_matcher_options(*command, "the automaton", *options);
+  command->callback([options] { run_payloads(*options); });
+}
+
+void add_diff_command(CLI::App& app) {
+  const auto options = std::make_shared<DiffOptions>();
+  CLI::App* command = app.add_subcommand("diff", "Report the rules that match other payloads than before");
+  command->add_option("OLD", options->old_side.automaton, "File or directory of one automaton")->required();
+  command->add_option("NEW", options->new_side.automaton, "File or directory of one automaton")->required();
+  add_matcher_options(*command, "both automata", *options);
+  add_table_options(*command, "--old-", "OLD", options->old_side.tables);
+  add_table_options(*command, "--new-", "NEW", options->new_side.tables);
+  command
+      ->add_option("--memory-mib", options->memory_mib,
+                   "Memory for pairs of states (default: 3/4 of what the automata leave)")
+      ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{1} << 32));
+  command->callback([options] { run_diff(*options); });
+}
+
+}  // namespace dfamin

@@ -1,0 +1,17 @@
+// The CSV files of label tables and byte classes (docs/rules.md). Errors are InvalidInputError.
+#pragma once
+
+#include "automaton/byte_classes.h"
+#include "automaton/label_table.h"
+#include "base/file.h"
+
+namespace dfamin {
+
+LabelTable read_label_table(const std::string& path);
+
+/// Returns a complete file, for the caller to commit.
+std::unique_ptr<AtomicFile> write_label_table(const std::string& path, const LabelTable& table);
+
+ByteClasses read_byte_classes(const std::string& path, std::uint32_t symbol_count);
+
+}  // namespace dfamin

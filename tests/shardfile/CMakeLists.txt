@@ -1,0 +1,1 @@
+dfamin_add_test(shardfile SOURCES grouping_test.cpp LIBRARIES dfamin_shardfile)
