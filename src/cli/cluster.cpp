@@ -11,6 +11,7 @@
 #include "cluster/provisioning/bootstrap.h"
 #include "cluster/provisioning/cluster_admin.h"
 #include "cluster/provisioning/local_cluster.h"
+#include "cluster/provisioning/recovery.h"
 #include "config/node_files.h"
 #include "etcd/supervisor/etcd_command.h"
 
@@ -27,6 +28,7 @@ constexpr int kMaxOptionValue = std::numeric_limits<int>::max();
 struct ClusterArguments {
   std::string directory;
   std::string config_file;
+  std::string node_config_file;
   std::string hosts_file;
   std::string host;
   std::string zone;
@@ -229,9 +231,22 @@ void remove_node(const ClusterArguments& arguments) {
              arguments.node_id);
 }
 
-void recover_cluster(const ClusterArguments& arguments) {
-  request_recovery(load_node_config(arguments.config_file));
-  fmt::print(stderr, "At its next start, this node becomes the only etcd voter.\n");
+void rebuild_etcd(const ClusterArguments& arguments) {
+  if (!arguments.node_config_file.empty()) {
+    request_rebuild_at_start(load_node_config(arguments.node_config_file));
+    return fmt::print(
+        stderr, "At its next start, this node rebuilds etcd from the nodes that answer. Start them all.\n");
+  }
+  if (arguments.directory.empty()) throw InvalidInputError("--directory is required");
+  const std::vector<NodeId> silent_nodes = recover_cluster(
+      ClusterDirectory(arguments.directory), {arguments.accepts_data_loss, arguments.no_disk_rollback,
+                                              std::chrono::seconds(arguments.start_timeout_seconds)});
+  fmt::print(stderr, "etcd is rebuilt.\n");
+  if (!silent_nodes.empty()) {
+    fmt::print(stderr,
+               "The nodes {} rejoin when they start. Run 'dfamin cluster remove' for those that cannot.\n",
+               fmt::join(silent_nodes, ", "));
+  }
 }
 
 void add_resource_options(CLI::App& command, ClusterArguments& arguments) {
@@ -269,11 +284,11 @@ void add_cluster_commands(CLI::App& app) {
   CLI::App* remove =
       add_command("remove", "Move a node's duties and data to the others, for good", remove_node);
   CLI::App* recover =
-      add_command("recover", "Rebuild etcd from one node after most voters were destroyed", recover_cluster);
+      add_command("recover", "Rebuild etcd from the records of the running nodes", rebuild_etcd);
 
-  for (CLI::App* command : {up, down, init, bootstrap, resume, status, wait, add, remove}) {
+  for (CLI::App* command : {up, down, init, bootstrap, resume, status, wait, add, remove, recover}) {
     command->add_option("--directory", arguments->directory, "The cluster's directory")
-        ->required(command != status && command != wait);
+        ->required(command != status && command != wait && command != recover);
   }
   for (CLI::App* command : {up, init, add}) add_resource_options(*command, *arguments);
   for (CLI::App* command : {init, add})
@@ -284,7 +299,7 @@ void add_cluster_commands(CLI::App& app) {
   if (const char* config_file = std::getenv("DFAMIN_CONFIG")) arguments->config_file = config_file;
   for (CLI::App* command : {status, wait})
     command->add_option("--config", arguments->config_file, "client.toml [DFAMIN_CONFIG]");
-  for (CLI::App* command : {up, bootstrap, resume, wait}) {
+  for (CLI::App* command : {up, bootstrap, resume, wait, recover}) {
     command->add_option("--timeout", arguments->start_timeout_seconds, "Seconds to wait")
         ->capture_default_str();
   }
@@ -306,10 +321,15 @@ void add_cluster_commands(CLI::App& app) {
                    "Do not wait for data that is unreadable without the node");
   remove->add_option("--timeout", arguments->removal_timeout_seconds, "Seconds to wait")
       ->capture_default_str();
-  recover->add_option("--config", arguments->config_file, "node.toml of a stopped voter")->required();
-  recover->add_flag("--accept-data-loss")
-      ->description("Confirm that writes which this node never received are lost")
-      ->required();
+  recover->add_flag("--no-disk-rollback", arguments->no_disk_rollback,
+                    "State that no disk was rolled back to a snapshot");
+  CLI::Option* accept_loss = recover->add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                                               "Continue although silent nodes may have later records");
+  recover
+      ->add_option("--config", arguments->node_config_file,
+                   "node.toml of a stopped node, which then rebuilds etcd at its next start")
+      ->needs(accept_loss)
+      ->excludes("--directory", "--no-disk-rollback", "--timeout");
 }
 
 }  // namespace dfamin

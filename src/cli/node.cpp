@@ -10,6 +10,7 @@
 #include "base/resource_limits.h"
 #include "cli/allocator.h"
 #include "cli/commands.h"
+#include "config/node_files.h"
 
 namespace dfamin {
 namespace {
@@ -24,6 +25,17 @@ void make_logging_asynchronous() {
       spdlog::async_overflow_policy::overrun_oldest));
 }
 
+/// Returns false after one of `stop_signals`, and true if the services must start again.
+bool run_services(const NodeConfig& config, const sigset_t& stop_signals) {
+  constexpr timespec kPollInterval{.tv_nsec = 100'000'000};
+  const Node node(config);
+  while (!node.needs_restart()) {
+    if (sigtimedwait(&stop_signals, nullptr, &kPollInterval) > 0) return false;
+  }
+  spdlog::info("event=services_restarting: etcd may lack writes that this node has seen");
+  return true;
+}
+
 void run_node(const std::string& config_file) {
   raise_open_file_limit();
   sigset_t stop_signals;
@@ -36,9 +48,8 @@ void run_node(const std::string& config_file) {
   NodeConfig config = load_node_config(config_file);
   configure_node_memory(config.memory_limit_bytes);
   const PeriodicTask idle_purge("purging idle memory", std::chrono::seconds(30), purge_idle_memory);
-  const Node node(std::move(config));
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  const File lock = lock_node_directories(config);
+  while (run_services(config, stop_signals)) config.tokens = load_access_tokens(config.file);
 }
 
 }  // namespace

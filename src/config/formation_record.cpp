@@ -77,7 +77,7 @@ VoterList read_recorded_voters(const NodeConfig& config) {
   VoterList voters;
   for (const fs::path& file : {files.runtime_formation_record, files.config_formation_record}) {
     const auto stored = read_state_record<VoterList>(file);
-    if (stored && stored->revision > voters.revision) voters = *stored;
+    if (stored && stored->supersedes(voters)) voters = *stored;
   }
   return voters;
 }

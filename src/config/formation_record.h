@@ -2,6 +2,7 @@
 // a node's data, so there is one copy in the runtime directory and one beside node.toml.
 #pragma once
 
+#include "config/etcd_history.h"
 #include "config/node_config.h"
 
 namespace dfamin {
@@ -11,8 +12,12 @@ struct VoterList {
   std::int64_t revision = 0;
   std::vector<NodeAddress> addresses;
   std::size_t current_count = 0;  ///< 0 if unknown.
-  /// The Unix time in milliseconds of the latest job submission or recovery in the history of these voters.
-  std::int64_t last_use_time = 0;
+  EtcdHistory history;  ///< Of the etcd of these voters. Empty in a list of release 0.4.0 or earlier.
+
+  /// False in both directions for the lists of two forks that have each changed their members.
+  bool supersedes(const VoterList& other) const {
+    return history.contains(other.history) && (history != other.history || revision > other.revision);
+  }
 };
 
 bool has_formation_record(const NodeConfig& config);

@@ -22,9 +22,11 @@ struct MemberChanges {
   }
 
   /// Whether these changes include the last one of `other`. One that precedes `ids` counts as included.
+  /// So does the first member list once there is a later one: machines that return to before their first
+  /// start form the cluster again, with another ID.
   bool contains(const MemberChanges& other) const {
     if (other.count > count) return false;
-    return other.ids.empty() || count - other.count >= ids.size() ||
+    return other.ids.empty() || (other.count == 1 && count > 1) || count - other.count >= ids.size() ||
            std::ranges::count(ids, other.ids.back()) > 0;
   }
 

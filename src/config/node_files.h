@@ -11,7 +11,7 @@ namespace dfamin {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
                                    etcd_peer_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VoterList, revision, addresses, current_count, last_use_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VoterList, revision, addresses, current_count, history)
 
 /// Markers have the name of their cluster, so that those of an earlier cluster on the machine mean nothing.
 struct NodeFiles {
@@ -19,6 +19,10 @@ struct NodeFiles {
       : state(config.data_directory / "cluster/state.json"),
         etcd_directory(config.data_directory / "etcd"),
         members(etcd_directory / "members.json"),
+        member_generation(etcd_directory / "generation.json"),
+        import_directory(config.data_directory / "etcd-import"),
+        store_seal(config.data_directory / "cluster/records-seal"),
+        store_seal_identity(config.runtime_directory / "records-seal.json"),
         seal(etcd_directory / "seal"),
         seal_identity(config.runtime_directory / "seal.json"),
         lock(config.runtime_directory / "lock"),
@@ -28,14 +32,17 @@ struct NodeFiles {
                        ("removed-" + config.cluster_name + "-" + std::to_string(config.address.id))),
         unnamed_joined_marker(config.runtime_directory / "joined"),
         oom_kill_marker(config.runtime_directory / "computing"),
-        recovery_marker(config.runtime_directory / ("recover-" + config.cluster_name)),
-        etcd_recovery_marker(etcd_directory / "recover"),
-        superseded_marker(etcd_directory / "superseded"),
-        damage_marker(etcd_directory / "damaged") {}
+        rebuild_marker(config.runtime_directory / ("rebuild-" + config.cluster_name)),
+        data_rebuild_marker(config.data_directory / "cluster/rebuild"),
+        superseded_marker(etcd_directory / "superseded") {}
 
   std::filesystem::path state;  ///< See VoterDiscovery.
   std::filesystem::path etcd_directory;
   std::filesystem::path members;                   ///< The etcd members as this node's member last knew them.
+  std::filesystem::path member_generation;         ///< The Generation of the member, if that was rebuilt.
+  std::filesystem::path import_directory;          ///< Becomes `etcd_directory` when a rebuild has filled it.
+  std::filesystem::path store_seal;                ///< See store_seal.h.
+  std::filesystem::path store_seal_identity;       ///< See store_seal.h.
   std::filesystem::path seal;                      ///< See disk_seal.h.
   std::filesystem::path seal_identity;             ///< See disk_seal.h.
   std::filesystem::path lock;                      ///< Held by the node's process.
@@ -44,12 +51,11 @@ struct NodeFiles {
   std::filesystem::path removal_marker;            ///< The node is removed and drained.
   std::filesystem::path unnamed_joined_marker;     ///< Up to 0.3.0: the node has joined some cluster.
   std::filesystem::path oom_kill_marker;           ///< See OomKillMarker.
-  std::filesystem::path recovery_marker;           ///< The operator has made this node the only voter.
+  std::filesystem::path rebuild_marker;  ///< The operator has requested a rebuild at this node's next start.
   /// Must exist too, so that the request applies neither to a restored directory nor, from a backup, again.
-  std::filesystem::path etcd_recovery_marker;
-  /// The cluster continues with another history, so the member counts as empty, except for a recovery.
+  std::filesystem::path data_rebuild_marker;
+  /// The member belongs to a fork, so it counts as empty, and is erased.
   std::filesystem::path superseded_marker;
-  std::filesystem::path damage_marker;  ///< The member's database has failed its latest check.
 };
 
 /// Creates `directory` and its parents. A newly created `directory` is durable and has mode 0700.

@@ -60,13 +60,9 @@ void serve_calls(Transport& transport, MethodId method, auto compute_reply) {
       });
 }
 
-/// Calls all `peers` in parallel, and returns the replies of those that answer.
+/// Waits for all `calls`, and returns the replies of the peers that answer.
 template <typename Reply>
-std::map<NodeId, Reply> call_peers(Transport& transport, const std::vector<NodeId>& peers, MethodId method,
-                                   const Bytes& request, std::chrono::milliseconds timeout) {
-  std::map<NodeId, std::future<Bytes>> calls;
-  for (const NodeId peer : peers)
-    calls[peer] = transport.call_method(peer, Lane::kControl, method, request, timeout);
+std::map<NodeId, Reply> collect_replies(std::map<NodeId, std::future<Bytes>> calls) {
   std::map<NodeId, Reply> replies;
   for (auto& [peer, call] : calls) {
     try {
@@ -76,6 +72,16 @@ std::map<NodeId, Reply> call_peers(Transport& transport, const std::vector<NodeI
     }
   }
   return replies;
+}
+
+/// Calls all `peers` in parallel, and returns the replies of those that answer.
+template <typename Reply>
+std::map<NodeId, Reply> call_peers(Transport& transport, const std::vector<NodeId>& peers, MethodId method,
+                                   const Bytes& request, std::chrono::milliseconds timeout) {
+  std::map<NodeId, std::future<Bytes>> calls;
+  for (const NodeId peer : peers)
+    calls[peer] = transport.call_method(peer, Lane::kControl, method, request, timeout);
+  return collect_replies<Reply>(std::move(calls));
 }
 
 }  // namespace dfamin

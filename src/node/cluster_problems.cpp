@@ -38,29 +38,11 @@ std::function<bool(const json&)> match_reports(const std::vector<VoterReport>& r
   return [node_ids](const json& node) { return node_ids.contains(node.at("id")); };
 }
 
-bool has_regression(const VoterReport& report) { return !report.regression.empty(); }
-
-void add_regression_problem(json& problems, const json& nodes, const std::vector<VoterReport>& reports) {
-  const auto report = std::ranges::find_if(reports, has_regression);
-  if (report == reports.end()) return;
-  add_node_problem(
-      problems, nodes, "Disabled by lost writes",
-      fmt::format("Node {} says that {}. Jobs may be missing. To accept that, stop each of these nodes, "
-                  "delete cluster/state.json in its data directory, and start it again. That deletes the "
-                  "data of the missing jobs. To keep them instead, see "
-                  "\"Abandoning a recovery\" in docs/operations.md.",
-                  report->node_id, report->regression),
-      match_reports(reports, has_regression));
-}
-
 void add_damage_problem(json& problems, const json& nodes, const std::vector<VoterReport>& reports) {
   add_node_problem(problems, nodes, "Voters with a damaged etcd database",
-                   "They replace it once the other voters are a quorum without them.",
+                   "They replace it once the other voters are a quorum without them. If that does not "
+                   "happen, run `dfamin cluster recover --directory DIRECTORY`.",
                    match_reports(reports, &VoterReport::is_damaged));
-  add_node_problem(problems, nodes, "Voters that wait because the etcd databases of other voters differ",
-                   "They could copy a damaged one. Start all other voters. If that does not end the wait, "
-                   "see \"etcd\" in docs/operations.md.",
-                   match_reports(reports, &VoterReport::is_copy_refused));
 }
 
 void add_version_problems(json& problems, const json& nodes, const std::string& cluster_version) {
@@ -117,9 +99,8 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
       "No quorum: this node cannot reach etcd on a majority of the voters{}. Unless they run elsewhere, "
       "jobs are stalled.",
       voter_count > 0 ? fmt::format(" (at least {} of {})", voter_count / 2 + 1, voter_count) : "")});
-  add_regression_problem(problems, nodes, reports);
   add_damage_problem(problems, nodes, reports);
-  const std::string last_remedy = "follow \"When voters are gone for good\" in docs/operations.md.";
+  const std::string last_remedy = "rebuild etcd: `dfamin cluster recover --directory DIRECTORY`.";
   add_node_problem(
       problems, nodes, "Silent voters",
       "Start or reconnect them, and the jobs resume by themselves. If they cannot return, " + last_remedy,
@@ -161,7 +142,6 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
 json list_node_problems(const json& nodes, const std::vector<VoterReport>& reports,
                         const std::string& cluster_version) {
   json problems = json::array();
-  add_regression_problem(problems, nodes, reports);
   add_damage_problem(problems, nodes, reports);
   add_version_problems(problems, nodes, cluster_version);
   add_node_problem(problems, nodes, "Voters without a vote",
@@ -173,10 +153,7 @@ json list_node_problems(const json& nodes, const std::vector<VoterReport>& repor
   add_node_problem(problems, nodes, "Down",
                    "Restart them, or run `dfamin cluster remove` for those that cannot return. A node is "
                    "also down while its disk fails.",
-                   [is_disabled = match_reports(reports, has_regression),
-                    is_waiting = match_reports(reports, &VoterReport::is_copy_refused)](const json& node) {
-                     return node.at("state") == "down" && !is_disabled(node) && !is_waiting(node);
-                   });
+                   [](const json& node) { return node.at("state") == "down"; });
   add_node_problem(problems, nodes, fmt::format("Memory limit under {} MiB", kMinMemoryLimitBytes >> 20),
                    "They can exceed it. Raise memory_limit_mib in their node.toml, and restart them.",
                    [](const json& node) {
@@ -193,11 +170,14 @@ json list_node_problems(const json& nodes, const std::vector<VoterReport>& repor
   return problems;
 }
 
-void add_unknown_voter_problem(json& problems, const std::vector<NodeAddress>& unknown_voters,
-                               const std::vector<VoterReport>& reports) {
+void add_fork_problem(json& problems, const std::vector<NodeAddress>& diverged_voters) {
   json nodes = json::array();
-  for (const NodeAddress& voter : unknown_voters) nodes.push_back({{"id", voter.id}, {"host", voter.host}});
-  add_regression_problem(problems, nodes, reports);
+  for (const NodeAddress& voter : diverged_voters) nodes.push_back({{"id", voter.id}, {"host", voter.host}});
+  add_node_problem(
+      problems, nodes, "Voters of a fork of this cluster",
+      "Both sides have changed their members, as after a rollback. Start all nodes, and merge them: `dfamin "
+      "cluster recover --directory DIRECTORY`.",
+      [](const json&) { return true; });
 }
 
 void add_token_problem(json& problems, const json& nodes, const std::map<NodeId, NodeStatus>& statuses,

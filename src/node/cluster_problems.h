@@ -27,8 +27,7 @@ nlohmann::json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditReco
 void add_unrecorded_job_problem(nlohmann::json& problems, EtcdClient& etcd,
                                 const std::map<NodeId, NodeStatus>& statuses);
 
-/// Names the `unknown_voters` whose `reports` show lost writes.
-void add_unknown_voter_problem(nlohmann::json& problems, const std::vector<NodeAddress>& unknown_voters,
-                               const std::vector<VoterReport>& reports);
+/// See Membership::list_diverged_voters.
+void add_fork_problem(nlohmann::json& problems, const std::vector<NodeAddress>& diverged_voters);
 
 }  // namespace dfamin

@@ -10,8 +10,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::chrono::milliseconds kDownNodeTimeout{500};
-
 /// Without a quorum the leases in the view are out of date, and only a reply shows that a node runs.
 std::string_view get_node_state(const NodeInfo& node, bool is_connected, bool has_replied) {
   if (node.removed) return "removed";
@@ -66,20 +64,16 @@ ClusterView make_disconnected_view(ClusterView view, const NodeConfig& config, c
   return view;
 }
 
-/// Of this node, the current and desired voters that have replied with one of `statuses`, and the nodes that
-/// may run without a lease.
+/// Of this node, and of the current and desired voters that have replied with one of `statuses`.
 std::vector<VoterReport> fetch_reports(const NodeContext& context, const ClusterView& view,
                                        const std::map<NodeId, NodeStatus>& statuses) {
-  std::chrono::milliseconds timeout = kReportTimeout;
   std::vector<NodeAddress> addresses;
   for (const auto& [node_id, node] : view.nodes) {
-    const bool is_down = node.incarnation != 0 && !node.has_lease() && !node.removed;
-    if (is_down) timeout = kDownNodeTimeout;
-    if (node_id == context.config.address.id || is_down ||
+    if (node_id == context.config.address.id ||
         ((node.voter || view.desired_voters.contains(node_id)) && statuses.contains(node_id)))
       addresses.push_back(node_id == context.config.address.id ? context.config.address : node.address);
   }
-  return fetch_voter_reports(context.transport, addresses, timeout);
+  return fetch_voter_reports(context.transport, addresses);
 }
 
 /// A lease outlasts the quorum by seconds, and a voter's node may reply although its member is down.
@@ -129,9 +123,7 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   const std::vector<VoterReport> reports = fetch_reports(context, view, statuses);
   json problems =
       is_connected ? list_node_problems(nodes, reports, view.version) : list_quorum_problems(nodes, reports);
-  if (const auto voters = context.membership.list_unknown_voters(); is_connected && !voters.empty())
-    add_unknown_voter_problem(problems, voters,
-                              fetch_voter_reports(context.transport, voters, kDownNodeTimeout));
+  add_fork_problem(problems, context.membership.list_diverged_voters());
   json unreadable_jobs =
       is_connected ? list_unreadable_jobs(*context.mirror.get_snapshot(), audit, problems) : json();
   if (is_connected)

@@ -23,12 +23,6 @@ Node::Node(NodeConfig config)
           storage_.set_members(list_storage_members(view));
       })),
       mirror_(membership_),
-      job_subscription_(mirror_.subscribe([this](const JobSnapshot& snapshot) {
-        double latest_time = 0;
-        for (const auto& [name, job] : snapshot.jobs)
-          latest_time = std::max(latest_time, job->record.submitted_at);
-        membership_.record_job_submission(snapshot.revision, latest_time);
-      })),
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
       worker_(context_, groups_),
       scheduler_(context_, worker_,

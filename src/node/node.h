@@ -10,6 +10,7 @@
 #include "node/disk_monitor.h"
 #include "node/node_drainer.h"
 #include "node/peer_connector.h"
+#include "node/rebuild_service.h"
 #include "node/segment_collector.h"
 #include "node/storage_binding.h"
 #include "records/record_file.h"
@@ -24,6 +25,9 @@ class Node {
   explicit Node(NodeConfig config);
   ~Node();
 
+  /// See Membership::needs_restart.
+  bool needs_restart() const { return membership_.needs_restart(); }
+
  private:
   void collect_garbage();
   void run_coordinator_maintenance();
@@ -34,13 +38,13 @@ class Node {
   Membership membership_;
   RecordFile record_file_{config_.data_directory / "records"};
   RecordStore record_store_{record_file_};
+  RebuildService rebuild_service_{config_, transport_, membership_, record_store_};
   MemberService member_service_{transport_, record_store_};
   PeerConnector connector_{config_, transport_, membership_};
   EtcdPlacementRegister placement_register_;
   StorageService storage_;
   Subscription view_subscription_;
   JobMirror mirror_;
-  Subscription job_subscription_;
   const NodeContext context_;
   PublicationService publication_service_{context_, record_store_};
   PublicationClient publications_{context_};

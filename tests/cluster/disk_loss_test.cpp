@@ -1,5 +1,4 @@
 // With plain etcd, each scenario here that alters a disk loses an acknowledged write.
-#include "cluster/provisioning/cluster_admin.h"
 #include "etcd/client/etcd_admin.h"
 #include "etcd/client/etcd_gateway.h"
 #include "etcd/supervisor/disk_seal.h"
@@ -143,17 +142,6 @@ TEST_F(DiskTest, LearnerDoesNotVouchForALostQuorum) {
   simulate_reboot(0);
   start_node(0);
   expect_write_on(learner);
-}
-
-TEST_F(DiskTest, OperatorRecoversFromOneVoter) {
-  start_cluster(3);
-  write_and_shut_down();
-  apply_fault(0, DiskFault::kEmptyData);
-  apply_fault(2, DiskFault::kEmptyData);
-  EXPECT_THROW(request_recovery(get_config(0)), InvalidInputError);
-  request_recovery(get_config(1));
-  for (const NodeId node_id : {0, 1, 2}) start_node(node_id);
-  expect_write_on(2);
 }
 
 TEST_F(DiskTest, LogReaderAgreesWithEtcd) {

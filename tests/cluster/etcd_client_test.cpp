@@ -85,28 +85,48 @@ TEST_F(EtcdClientTest, RenewalLeavesASilentMemberWithinOneCall) {
   EXPECT_TRUE(EtcdClient(options).renew_lease(get_etcd(0).grant_lease(600s), 1s));
 }
 
-TEST_F(EtcdClientTest, RefusesAStoreThatLostWrites) {
-  const HighWaterMark actual = get_etcd(0).get_gateway().get_high_water_mark();
-  for (const HighWaterMark seen :
-       {HighWaterMark{actual.cluster_id + 1, 1}, HighWaterMark{actual.cluster_id, 1'000'000}}) {
-    EtcdClientOptions options = make_options();
-    options.high_water_mark = seen;
-    EtcdClient etcd(options);
-    EXPECT_THAT([&] { etcd.get_key("key"); }, ThrowsMessage<UnavailableError>(HasSubstr("lost writes")));
-    EXPECT_THROW(etcd.put_key("key", ""), UnavailableError);
-  }
-  EXPECT_FALSE(get_etcd(0).get_key("key"));
+TEST_F(EtcdClientTest, MirrorAloneDetectsLostWrites) {
+  EtcdClient etcd(make_options());
+  etcd.get_gateway().record_revision(1'000'000);
+  const PrefixMirror mirror(etcd, "m/", [](const PrefixMirror::Entries&, Revision) { ADD_FAILURE(); });
+  EXPECT_TRUE(wait_until([&] { return etcd.get_gateway().is_outdated(); }));
 }
 
-TEST_F(EtcdClientTest, MirrorAloneDetectsLostWrites) {
-  EtcdClientOptions options = make_options();
-  options.high_water_mark.revision = 1'000'000;
-  EtcdClient etcd(options);
-  const PrefixMirror mirror(etcd, "m/", [](const PrefixMirror::Entries&, Revision) { ADD_FAILURE(); });
-  EXPECT_TRUE(wait_until([&] {
-    return testing::Value([&] { list_members(etcd); },
-                          ThrowsMessage<UnavailableError>(HasSubstr("lost writes")));
-  }));
+TEST_F(EtcdClientTest, RefusesAnEtcdThatLacksTheRequiredHistory) {
+  for (const EtcdHistory& history :
+       {EtcdHistory{.generation = {1, 7}}, EtcdHistory{.member_changes = {1, {7}}}}) {
+    EtcdClientOptions options = make_options();
+    options.timeout = 1s;
+    EtcdClient etcd(options);
+    etcd.get_key("key");
+    etcd.get_gateway().require_history(history);
+    EXPECT_THAT([&] { etcd.get_key("key"); }, ThrowsMessage<UnavailableError>(HasSubstr("history")));
+  }
+}
+
+TEST_F(EtcdClientTest, WriteOfAnEarlierGenerationMissesTheRebuiltEtcd) {
+  EtcdClient stale_client(make_options());
+  stale_client.get_key("key");
+  for (const std::int64_t counter : {1, 2}) {
+    Revision revision = 0;
+    get_node(0).replace_etcd({{counter, static_cast<std::uint64_t>(counter)}}, {},
+                             [&](EtcdClient& etcd) { revision = etcd.put_key("key", "imported"); });
+    EXPECT_EQ(get_generation_counter(revision), counter);
+    EXPECT_TRUE(get_node(0).needs_restart());
+    stop_node(0);
+    start_node(0);
+    wait_until_settled();
+    // In etcd's own numbers, the condition holds.
+    EXPECT_THROW(stale_client.commit_transaction(
+                     {{compare_mod_revision("key", revision)}, {make_put("key", "stale")}}),
+                 UnavailableError);
+    const Revision earlier_revision = revision - kRevisionsPerGeneration;
+    EXPECT_FALSE(
+        get_etcd(0)
+            .commit_transaction({{compare_mod_revision("key", earlier_revision)}, {make_delete("key")}})
+            .succeeded);
+    EXPECT_EQ(get_etcd(0).get_key("key"), (KeyValue{"key", "imported", revision, revision}));
+  }
 }
 
 TEST_F(EtcdClientTest, MirrorFollowsBurstsAndCompactions) {

@@ -115,13 +115,8 @@ TEST(MemberActionTest, UncertainMemberNeverRestartsBesideAQuorum) {
   }
 }
 
-TEST(MemberActionTest, RecoveryNeedsAnUndamagedLog) {
-  MemberObservation observation = observe_voters(DiskState::kReplaced);
-  observation.is_recovery_requested = true;
-  EXPECT_EQ(choose_kind(observation), kRestartAlone);
-  observation.self.disk = DiskState::kEmpty;
-  EXPECT_EQ(choose_kind(observation), kWait);
-  observation.self.disk = DiskState::kIntact;
+TEST(MemberActionTest, DamagedMemberLeaves) {
+  MemberObservation observation = observe_voters(DiskState::kIntact);
   observation.is_damaged = true;
   EXPECT_EQ(choose_kind(observation), kLeave);
 }

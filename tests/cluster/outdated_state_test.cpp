@@ -20,18 +20,17 @@ TEST_F(OutdatedStateTest, ExpiredDecisionRemovesNoMember) {
   EXPECT_THAT(list_members(get_etcd(0)), testing::Contains(testing::Field(&EtcdMember::id, member_id)));
 }
 
-TEST_F(OutdatedStateTest, MemberFromBeforeTheGrowthNeitherAnswersAloneNorDisablesAClient) {
+TEST_F(OutdatedStateTest, MemberFromBeforeTheGrowthDoesNotAnswerAlone) {
   start_cluster(1);
   const NodeConfig config = get_config(0);
   const std::string absent_endpoint = config.address.get_api_url();  // Not served here.
   for (const Revision seen_revision : {0, 1'000'000}) {
     EtcdClient etcd({.endpoints = {config.address.get_etcd_client_url(), absent_endpoint, absent_endpoint},
                      .credentials = config.credentials,
-                     .high_water_mark = {.revision = seen_revision},
                      .timeout = std::chrono::seconds(1)});
+    etcd.get_gateway().record_revision(seen_revision);
     etcd.get_gateway().set_voter_count(3);
     EXPECT_THROW(etcd.get_key("key"), UnavailableError);
-    EXPECT_EQ(etcd.get_gateway().get_regression(), "");
   }
 }
 

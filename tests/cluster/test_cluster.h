@@ -87,7 +87,10 @@ class ClusterTest : public testing::Test {
  private:
   struct Node {
     explicit Node(const NodeConfig& config)
-        : transport(make_transport_options(config)), membership(config, transport) {}
+        : lock(lock_node_directories(config)),
+          transport(make_transport_options(config)),
+          membership(config, transport) {}
+    File lock;
     Transport transport;
     Membership membership;
   };

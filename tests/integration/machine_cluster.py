@@ -64,8 +64,9 @@ class MachineCluster(LocalCluster):
         return (self.root / f"node-{node_id}.log").read_text(errors="replace")
 
     def read_saved_revision(self, node_id: int) -> int:
+        """Returns that of the node's voter list, or 0."""
         path = self.get_machine(node_id) / "data/cluster/state.json"
-        return int(json.loads(path.read_text())["high_water_mark"]["revision"]) if path.exists() else 0
+        return int(json.loads(path.read_text())["voters"]["revision"]) if path.exists() else 0
 
     def open_etcd_connection(self, node_id: int,
                              timeout: float = TIMEOUT_SECONDS) -> http.client.HTTPSConnection:
@@ -106,9 +107,12 @@ class MachineCluster(LocalCluster):
             process.wait(TIMEOUT_SECONDS)
 
     def start_all(self) -> None:
-        """Starts the stopped nodes, and waits until all vote and hold their data."""
+        """Starts the stopped nodes, and waits until all vote and hold their data and records."""
         self.start_processes(set(range(self.node_count)) - set(self.processes))
         wait_until(self._is_settled)
+        for directory in (self.get_machine(node_id) / "run" for node_id in self.processes):
+            if self.node_binary == BINARY and directory.exists():
+                wait_until((directory / "records-seal.json").exists)
 
     def grow_to(self, node_count: int) -> None:
         for node_id in range(self.node_count, node_count):
@@ -117,8 +121,19 @@ class MachineCluster(LocalCluster):
         self.start_all()
 
     def simulate_reboot(self, node_id: int) -> None:
-        with edit_state_file(self.get_machine(node_id) / "run/seal.json") as seal:
-            seal["boot_id"] = "previous"
+        for path in self.get_machine(node_id).glob("run/*seal.json"):
+            with edit_state_file(path) as seal:
+                seal["boot_id"] = "previous"
+
+    def wrap_etcd(self, node_ids: Iterable[int], script: str) -> None:
+        """From their next start, the nodes run the shell `script` instead of etcd."""
+        for node_id in node_ids:
+            wrapper = self.root / f"etcd-wrapper-{node_id}"
+            wrapper.write_text(f"#!/bin/sh\n{script}\n")
+            wrapper.chmod(0o700)
+            for directory in (self.directory / f"node-{node_id}", self.get_machine(node_id)):
+                for config_file in directory.glob("node.toml"):
+                    config_file.write_text(config_file.read_text().replace("'etcd'", f"'{wrapper}'"))
 
     def get_status(self, *options: object) -> Any:
         return json.loads(self.run("cluster", "status", "--json", *options, exit_code=None).stdout or "{}")

@@ -4,11 +4,10 @@ import re
 import shutil
 import signal
 import subprocess
-import time
 
 import pytest
 from local_cluster import PROJECT_DIRECTORY, run_program, wait_until
-from machine_cluster import MachineCluster, edit_state_file
+from machine_cluster import MachineCluster
 
 # The last argument is node.toml. Permissions would not bind root.
 READ_ONLY_PREFIX = ("unshare", "--map-root-user", "--mount", "sh", "-c",
@@ -104,7 +103,7 @@ def test_new_cluster_ignores_the_markers_of_an_earlier_one(tmp_path):
         cluster.run_operator("wait", "--min-nodes", 3)
         cluster.stop_processes([0])
         cluster.start_all()
-        assert "the only voter" not in cluster.read_log(0)
+        assert "event=rebuild_started" not in cluster.read_log(0)
 
 
 def test_unnamed_marker_of_an_earlier_release_prevents_formation_and_is_reported(tmp_path):
@@ -136,7 +135,7 @@ def test_backup_from_before_the_growth_waits_for_the_later_voters(tmp_path, smal
         assert re.search("node 1 .*node 2 ", cluster.wait_for_problem("Silent voters"))
         cluster.start_all()
         assert_downloads(cluster, "job", digest)
-        assert not any("lost writes" in cluster.read_log(node_id) for node_id in range(3))
+        assert not any("event=fork_detected" in cluster.read_log(node_id) for node_id in range(3))
 
 
 def test_restored_node_directory_resumes_only_if_the_cluster_has_not_grown(tmp_path, small_input):
@@ -231,26 +230,6 @@ def test_documented_backup_restores_the_cluster(tmp_path, small_input):
         assert [job["name"] for job in cluster.run_json("jobs")] == ["job"]
         assert_downloads(cluster, "job", digest)
 
-        # As in the backup of a running node, whose state file was copied last.
-        cluster.stop_processes([2])
-        with edit_state_file(cluster.get_machine(2) / "data/cluster/state.json") as state:
-            state["high_water_mark"]["revision"] += 1000
-        cluster.start_processes([2])
-        accept_lost_writes(cluster, 2, 0)
-        cluster.start_all()
-
-
-def accept_lost_writes(cluster, node_id, reporting_node):
-    wait_until(lambda: "lost writes" in cluster.read_log(node_id)
-               or cluster.get_job_code("unknown", node_id) == 404)
-    assert "etcd has lost writes" in cluster.read_log(node_id)
-    config_file = cluster.root / "client.toml"
-    cluster.write_client_config(config_file, cluster.get_address(reporting_node))
-    assert "state.json" in cluster.wait_for_problem(f"lost writes: node {node_id} (", "--config", config_file)
-    cluster.stop_processes([node_id])
-    (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
-    cluster.start_processes([node_id])
-
 
 def test_recovery_outranks_later_voters_and_revisions(tmp_path, small_input):
     with MachineCluster(tmp_path, 3) as cluster:
@@ -263,8 +242,6 @@ def test_recovery_outranks_later_voters_and_revisions(tmp_path, small_input):
         cluster.start_processes([3])
         cluster.run_operator("wait", "--min-nodes", 3)
         lost_id, _ = complete_job(cluster, "lost", small_input)
-        for node_id in (0, 1, 3):
-            wait_until(lambda: cluster.read_saved_revision(node_id) > lost_id)
         cluster.stop_processes(cluster.processes)
 
         config_file = cluster.get_machine(2) / "node.toml"
@@ -273,34 +250,19 @@ def test_recovery_outranks_later_voters_and_revisions(tmp_path, small_input):
         cluster.run_operator("wait", "--min-nodes", 1)
         for _ in range(200):  # More writes than were lost.
             cluster.call_etcd(2, "kv/put", {"key": "eA=="})
-        for node_id in (0, 1, 3):
+        for node_id in (0, 1, 3):  # Release 0.4.0 demanded this step.
             shutil.rmtree(cluster.get_machine(node_id) / "data/etcd", ignore_errors=True)
-            cluster.start_processes([node_id])
-            accept_lost_writes(cluster, node_id, max(node_id, 2))  # The survivor never heard of node 3.
-        cluster.start_all()
+        cluster.start_processes([0, 1, 3])
+        cluster.run_operator("wait", "--min-nodes", 4)
+        # Its segments are on a node that the survivor never heard of.
+        assert "cannot be adopted" in cluster.wait_for_problem(f"Job lost with ID {lost_id}")
         assert [(job["name"], job["job_id"]) for job in cluster.run_json("jobs")] == [("kept", kept_id)]
-        assert complete_job(cluster, "lost", small_input)[0] > 1 << 35
+        assert list(tmp_path.glob(f"machine-3/data/fragments/{lost_id}-*"))
+        complete_job(cluster, "lost", small_input)
         for name in ("kept", "lost"):
             assert_downloads(cluster, name, digest)
             cluster.run("delete", name)
         assert cluster.run_json("jobs") == []
-
-
-def test_recoveries_from_two_survivors_share_no_revision(tmp_path):
-    with MachineCluster(tmp_path, 2) as cluster:
-        cluster.start_all()
-        for node_id in (0, 0, 1):  # The abandoned survivor gets the higher revisions.
-            cluster.stop_processes(cluster.processes)
-            config_file = cluster.get_machine(node_id) / "node.toml"
-            cluster.run("cluster", "recover", "--config", config_file, "--accept-data-loss")
-            assert cluster.read_saved_revision(node_id) == 0
-            cluster.start_processes([node_id])
-            wait_until(lambda: cluster.read_saved_revision(node_id) > 1 << 35)
-        assert abs(cluster.read_saved_revision(0) - cluster.read_saved_revision(1)) > 1 << 34
-        shutil.rmtree(cluster.get_machine(0) / "data/etcd")
-        cluster.start_processes([0])
-        accept_lost_writes(cluster, 0, 1)
-        cluster.start_all()
 
 
 def test_new_members_agree_with_a_survivor_that_was_killed_after_a_write(tmp_path, small_input):
@@ -356,15 +318,10 @@ def test_first_node_from_before_the_growth_yields_to_the_later_voters(tmp_path, 
         replace_directory(tmp_path / "unstarted", cluster.get_machine(0))
         cluster.start_processes([0])
         wait_until(lambda: cluster.get_job_code("job", 0) == 404)
-        cluster.start_processes([1])  # Alone, it may be left over from before a deliberate restore.
-        time.sleep(7)
-        assert "rolled back to before" not in cluster.read_log(0)
-        cluster.start_processes([2])
-        wait_until(lambda: "rolled back to before" in cluster.read_log(0))
-        assert cluster.get_job_code("job", 0) == 503
-        cluster.stop_processes([0])
-        (cluster.get_machine(0) / "data/cluster/state.json").unlink(missing_ok=True)
-        assert_rejoins()
+        cluster.start_processes([1])
+        wait_until(lambda: "event=etcd_member_erased" in cluster.read_log(0))
+        assert cluster.get_job_code("job", 0) in (0, 503)
+        cluster.start_all()
         assert_downloads(cluster, "job", digest)
 
 
@@ -376,14 +333,3 @@ def test_changed_permissions_after_a_crash_are_no_restore(tmp_path):
         run_program("chmod", "--recursive", "go-rwx", cluster.get_machine(0))
         cluster.start_processes([1])
         assert does_node_resume(cluster, 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running machine shows the growth")
-def test_first_node_waits_if_its_whole_machine_predates_the_growth(tmp_path):
-    with MachineCluster(tmp_path, 1) as cluster:
-        shutil.copytree(cluster.directory / "node-0", tmp_path / "image")
-        cluster.start_all()
-        cluster.grow_to(3)
-        cluster.stop_processes(range(3))
-        replace_directory(tmp_path / "image", cluster.get_machine(0))
-        assert not does_node_resume(cluster, 0)

@@ -6,8 +6,7 @@ import signal
 import socket
 
 import pytest
-from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
-from local_cluster import BINARY, run_program, wait_until
+from local_cluster import run_program, wait_until
 from machine_cluster import MachineCluster, edit_state_file
 from test_cluster_history import assert_downloads, assert_waits, complete_job, replace_directory
 
@@ -57,23 +56,9 @@ def test_restore_cancels_an_unfinished_recovery(tmp_path, small_input, keeps_oth
         assert_downloads(cluster, "job", digest)
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY, reason=MISSING_BINARY_MESSAGE)
-def test_recovery_completes_an_upgrade(tmp_path):
-    with MachineCluster(tmp_path, 3) as cluster:
-        cluster.node_binary = PREVIOUS_BINARY
-        cluster.start_all()
-        cluster.stop_processes(range(3))
-        request_recovery(cluster, 0)
-        cluster.node_binary = BINARY
-        cluster.start_processes([0])
-        cluster.run_operator("wait", "--min-nodes", 1)
-        cluster.run_operator("remove", 1)
-
-
-def test_recovery_outranks_the_earlier_voter_list_and_raft_terms(tmp_path):
+def test_recovery_outranks_the_earlier_voter_list(tmp_path):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
-        # The lease of the coordinator outlasts the recovery, so the voters rejoin before there is a new one.
         survivor = (cluster.get_status()["coordinator"] + 1) % 3
         cluster.stop_processes(range(3))
         for node_id in {0, 1, 2} - {survivor}:
@@ -82,47 +67,8 @@ def test_recovery_outranks_the_earlier_voter_list_and_raft_terms(tmp_path):
         cluster.start_all()
         state_file = cluster.get_machine(survivor) / "data/cluster/state.json"
         wait_until(lambda: len(json.loads(state_file.read_text())["voters"]["addresses"]) == 3)
-        assert int(cluster.call_etcd(survivor, "maintenance/status", {})["raftTerm"]) > 1 << 20
         cluster.stop_processes([survivor])
         assert cluster.run_json("jobs", "--retry-timeout", 120) == []
-
-
-def test_joining_node_is_refused_as_the_survivor(tmp_path):
-    with MachineCluster(tmp_path, 1) as cluster:
-        cluster.start_all()
-        cluster.grow_to(2)
-        cluster.stop_processes(range(2))
-        with edit_state_file(cluster.get_machine(1) / "data/etcd/members.json") as stored:
-            for member in stored["members"]:
-                member["is_learner"] = member["address"]["id"] == 1
-        request_recovery(cluster, 1)  # The list may lag behind the log.
-        log_file, = cluster.get_machine(1).glob("data/etcd/member/wal/*.wal")
-        log_file.write_bytes(log_file.read_bytes().partition(b'"isPromote":true')[0])
-        assert "still joining" in request_recovery(cluster, 1, exit_code=2).stderr
-        (cluster.get_machine(1) / "data/etcd/members.json").unlink()
-        assert "still joining" in request_recovery(cluster, 1, exit_code=2).stderr
-        (cluster.get_machine(0) / "data/etcd/members.json").unlink()
-        request_recovery(cluster, 0)
-
-
-def test_member_with_its_own_uncommitted_removal_is_refused_as_the_survivor(tmp_path):
-    with MachineCluster(tmp_path, 2) as cluster:
-        def append_own_removal():
-            """Returns the leader in a list, unless it has stepped down before the request."""
-            cluster.start_all()
-            status = wait_until(lambda: cluster.call_etcd(0, "maintenance/status", {}))
-            leader = int(status.get("leader") != status["header"]["member_id"])
-            cluster.stop_processes([1 - leader])
-            cluster.call_etcd(leader, "cluster/member/remove", {"ID": status.get("leader", "0")}, timeout=2)
-            log_file, = cluster.get_machine(leader).glob("data/etcd/member/wal/*.wal")
-            # The type of a ConfChange, and the first bytes of its member ID as a varint.
-            change = b"\x10\x01\x18" + bytes(int(status.get("leader", 0)) >> shift & 0x7f | 0x80
-                                             for shift in range(0, 35, 7))
-            return [leader] * (change in log_file.read_bytes())
-
-        leader, = wait_until(append_own_removal)
-        cluster.stop_processes([leader])
-        assert "was leaving" in request_recovery(cluster, leader, exit_code=2).stderr
 
 
 def test_added_node_finds_a_survivor_that_is_being_removed(tmp_path):
@@ -133,6 +79,8 @@ def test_added_node_finds_a_survivor_that_is_being_removed(tmp_path):
         cluster.run_operator("remove", 0, "--timeout", 0, exit_code=1)
         cluster.stop_processes([1])  # Node 0 is the only voter, as after a recovery.
         add_node(cluster, 2)
+        wait_until(lambda: "registered at revision" in cluster.read_log(2))
+        cluster.start_processes([1])  # Without it, the members are no majority.
         wait_until(lambda: cluster.get_job_code("unknown", 2) == 404)
 
 

@@ -1,4 +1,4 @@
-"""etcd's leader sends its database to a member that joins or lags. A damaged one must not be copied."""
+"""etcd's leader sends its database to a member that joins or lags. A copied damage must lose no job."""
 
 import base64
 import os
@@ -10,15 +10,15 @@ import pytest
 from local_cluster import wait_until
 from machine_cluster import MachineCluster
 from test_cluster_history import assert_downloads, complete_job
-from test_damaged_member import DAMAGES
-from test_known_membership_issues import mark_known_issue
+from test_damaged_member import DAMAGES as KEY_DAMAGES
 
 SNAPSHOT_ENTRY_COUNT = 100  # After its first snapshot, a leader sends its database to each new member.
 DEFAULT_SNAPSHOT_ENTRY_COUNT = 10000
 KEPT_ENTRY_COUNT = 5000  # For a lagging member.
 CONNECTION_COUNT = 20
 JOB_KEY = b"mirrored/job/job"
-SYMBOLS_PREFIX = b"job/symbols/job/"
+SYMBOLS_PREFIX = b"job/symbols/job"
+DAMAGES = {**KEY_DAMAGES, "job_state": lambda content: content.replace(b'"state":4', b'"state":5')}
 
 
 def append_log_entries(cluster, node_id, entry_count):
@@ -45,19 +45,16 @@ def read_job_record(cluster, node_id, key=JOB_KEY):
     """Returns the entries of the node's own member that start with `key`, or False if it does not answer."""
     request = {"key": base64.b64encode(key).decode(), "range_end": base64.b64encode(key + b"~").decode()}
     reply = cluster.call_etcd(node_id, "kv/range", request, 5)
-    return reply and {"kvs": [(entry["key"], entry["create_revision"]) for entry in reply.get("kvs", [])]}
+    return reply and {"kvs": reply.get("kvs", [])}
 
 
 def start_with_job(cluster, input_file, snapshot_entry_count=SNAPSHOT_ENTRY_COUNT):
-    """Returns the digest and the record of a complete job."""
-    etcd_binary = cluster.root / "etcd-with-snapshots"
-    etcd_binary.write_text(f'#!/bin/sh\nexec etcd "$@" --snapshot-count={snapshot_entry_count}\n')
-    etcd_binary.chmod(0o700)
-    for config_file in cluster.directory.glob("node-*/node.toml"):
-        config_file.write_text(config_file.read_text().replace("'etcd'", f"'{etcd_binary}'"))
+    """Returns the ID and the digest of a complete job."""
+    cluster.wrap_etcd(range(cluster.node_count), f'exec etcd "$@" --snapshot-count={snapshot_entry_count}')
     cluster.start_all()
-    _, digest = complete_job(cluster, "job", input_file)
-    return digest, wait_until(lambda: read_job_record(cluster, cluster.node_count - 1))
+    job = complete_job(cluster, "job", input_file)
+    wait_until(lambda: read_job_record(cluster, cluster.node_count - 1))
+    return job
 
 
 def stop_last_voter(cluster, entry_count):
@@ -89,101 +86,55 @@ def damage_leader(cluster, damage, entry_count=0, key=JOB_KEY):
     return leader
 
 
-def start_last_voter(cluster):
-    """Returns the job record of node 2, or False if the node keeps its member stopped."""
-    cluster.start_processes([2])
-    result = wait_until(lambda: read_job_record(cluster, 2) or "which it would copy" in cluster.read_log(2))
-    return False if result is True else result
+def assert_keeps_job(cluster, job_id, digest):
+    """Once node 2 has the copy, no node denies the job, and all are healthy in the end."""
+    def has_job(node_id):
+        code = cluster.get_job_code("job", node_id)
+        assert code in (0, 200, 503)
+        return code == 200
+
+    wait_until(lambda: read_job_record(cluster, 2))
+    for node_id in cluster.processes:
+        has_job(node_id)  # Without a third voter, two that differ answer 503.
+    cluster.start_processes({0, 1, 2} - set(cluster.processes))
+    wait_until(lambda: all([has_job(node_id) for node_id in range(3)]))
+    cluster.start_all()
+    assert [(job["name"], job["job_id"]) for job in cluster.run_json("jobs")] == [("job", job_id)]
+    assert_downloads(cluster, "job", digest)
+
+
+@pytest.mark.parametrize("damage", ["job_id", "missing_job", "job_state"])
+@pytest.mark.parametrize("voter", ["rebooted", "new", "lagging"])
+def test_job_survives_the_copy_of_a_damaged_leader(tmp_path, small_input, voter, damage):
+    with MachineCluster(tmp_path, 2 if voter == "new" else 3) as cluster:
+        job = start_with_job(cluster, small_input)
+        if voter == "new":
+            cluster.run_operator("add", cluster.get_host(2), *cluster.options)
+            cluster.node_count = 3
+        damage_leader(cluster, DAMAGES[damage], KEPT_ENTRY_COUNT if voter == "lagging" else 0)
+        if voter == "rebooted":
+            cluster.simulate_reboot(2)
+        cluster.start_processes([2])
+        assert_keeps_job(cluster, *job)
 
 
 @pytest.mark.parametrize("damage", ["job_id", "missing_job"])
-def test_rebooted_voter_does_not_copy_a_damaged_leader(tmp_path, small_input, damage):
+def test_job_survives_the_copy_of_the_only_running_voter(tmp_path, small_input, damage):
     with MachineCluster(tmp_path, 3) as cluster:
-        digest, record = start_with_job(cluster, small_input)
-        damage_leader(cluster, DAMAGES[damage])
-        cluster.simulate_reboot(2)
-        cluster.start_processes([2])
-        assert wait_until(lambda: read_job_record(cluster, 2)) == record
-        assert_downloads(cluster, "job", digest)
-
-
-@pytest.mark.parametrize("is_new", [True, False], ids=["new", "lagging"])
-def test_voter_that_needs_a_copy_waits_while_two_databases_differ(tmp_path, small_input, is_new):
-    with MachineCluster(tmp_path, 2 if is_new else 3) as cluster:
-        _, record = start_with_job(cluster, small_input)
-        if is_new:
-            cluster.run_operator("add", cluster.get_host(2), *cluster.options)
-        damage_leader(cluster, DAMAGES["job_id"], 0 if is_new else KEPT_ENTRY_COUNT)
-        assert start_last_voter(cluster) in (False, record)
-
-
-def test_voter_with_a_small_lag_does_not_copy_a_damaged_leader_that_has_restarted(tmp_path, small_input):
-    with MachineCluster(tmp_path, 3) as cluster:
-        _, record = start_with_job(cluster, small_input)
-        stop_last_voter(cluster, 0)
-        cluster.stop_processes([0, 1], signal.SIGTERM)
-        cluster.start_processes([0, 1])  # Their members load no log entry from before their snapshots.
-        wait_until(lambda: all(read_job_record(cluster, node_id) for node_id in (0, 1)))
-        damage_leader(cluster, DAMAGES["job_id"])
-        assert start_last_voter(cluster) in (False, record)
-
-
-@pytest.mark.parametrize("is_rebooted", [False, True], ids=["restarted", "rebooted"])
-def test_voter_that_needs_no_copy_returns_beside_a_damaged_follower(tmp_path, small_input, is_rebooted):
-    with MachineCluster(tmp_path, 3) as cluster:
-        digest, record = start_with_job(cluster, small_input, DEFAULT_SNAPSHOT_ENTRY_COUNT)
-        damage_member(cluster, 1 - stop_last_voter(cluster, KEPT_ENTRY_COUNT // 2), DAMAGES["job_id"])
-        if is_rebooted:
-            cluster.simulate_reboot(2)
-        assert start_last_voter(cluster) == record
-        assert_downloads(cluster, "job", digest)
-
-
-def test_rebooted_voter_does_not_copy_damaged_symbol_names(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)  # `submit` writes a symbol table there.
-    input_file = tmp_path / "input.att"
-    input_file.write_text("0\t1\talpha\talpha\n1\t2\tbeta\tbeta\n2\n")
-    with MachineCluster(tmp_path, 3) as cluster:
-        start_with_job(cluster, input_file)
-        for index in range(10):  # Their names precede those of the job, and fill a page of the check.
-            complete_job(cluster, f"earlier-{index}", input_file)
-        record = wait_until(lambda: read_job_record(cluster, 2, SYMBOLS_PREFIX))
-        damage_leader(cluster, lambda content: content.replace(SYMBOLS_PREFIX, b"job/symbols/joc/"),
-                      key=SYMBOLS_PREFIX)
-        cluster.simulate_reboot(2)
-        cluster.start_processes([2])
-        assert wait_until(lambda: read_job_record(cluster, 2, SYMBOLS_PREFIX)) == record
-
-
-@mark_known_issue("no second database shows the damage, and the quorum needs the lagging voter")
-def test_lagging_voter_does_not_copy_the_only_running_voter_if_that_is_damaged(tmp_path, small_input):
-    with MachineCluster(tmp_path, 3) as cluster:
-        _, record = start_with_job(cluster, small_input)
-        leader = damage_leader(cluster, DAMAGES["job_id"], KEPT_ENTRY_COUNT)
+        job = start_with_job(cluster, small_input)
+        leader = damage_leader(cluster, DAMAGES[damage], KEPT_ENTRY_COUNT)
         cluster.stop_processes([1 - leader])
         cluster.start_processes([2])
-        if wait_until(lambda: read_job_record(cluster, 2)) != record:
-            pytest.fail("two members have the damaged record")
+        assert_keeps_job(cluster, *job)
 
 
-@mark_known_issue("nothing shows which of two databases is damaged, so the lagging voter copies neither")
-def test_voter_that_needs_a_copy_returns_beside_a_damaged_follower(tmp_path, small_input):
+@pytest.mark.parametrize("damage", ["job_id", "missing_job"])
+def test_job_survives_the_copy_to_a_paused_voter(tmp_path, small_input, damage):
     with MachineCluster(tmp_path, 3) as cluster:
-        _, record = start_with_job(cluster, small_input)
-        damage_member(cluster, 1 - stop_last_voter(cluster, KEPT_ENTRY_COUNT), DAMAGES["job_id"])
-        if not (returned_record := start_last_voter(cluster)):
-            assert "node 2" in cluster.wait_for_problem("etcd databases of other voters differ")
-            pytest.fail("the member stays stopped")
-        assert returned_record == record
-
-
-@mark_known_issue("a running member accepts the leader's database without a check")
-def test_paused_voter_does_not_copy_a_damaged_leader(tmp_path, small_input):
-    with MachineCluster(tmp_path, 3) as cluster:
-        _, record = start_with_job(cluster, small_input)
+        job = start_with_job(cluster, small_input)
         os.killpg(cluster.processes[2].pid, signal.SIGSTOP)
         append_log_entries(cluster, 0, KEPT_ENTRY_COUNT + 1500)  # Its sockets can buffer 512 messages.
-        damage_member(cluster, 0, DAMAGES["job_id"])
+        damage_member(cluster, 0, DAMAGES[damage])
         member_id = wait_until(lambda: cluster.call_etcd(0, "maintenance/status", {}))["header"]["member_id"]
 
         def transfer_leadership():
@@ -192,5 +143,34 @@ def test_paused_voter_does_not_copy_a_damaged_leader(tmp_path, small_input):
 
         wait_until(transfer_leadership)
         os.killpg(cluster.processes[2].pid, signal.SIGCONT)
-        if wait_until(lambda: read_job_record(cluster, 2)) != record:
-            pytest.fail("two members have the damaged record")
+        assert_keeps_job(cluster, *job)
+
+
+@pytest.mark.parametrize("voter", ["restarted", "rebooted", "lagging"])
+def test_voter_returns_beside_a_damaged_follower(tmp_path, small_input, voter):
+    with MachineCluster(tmp_path, 3) as cluster:
+        needs_copy = voter == "lagging"
+        job = start_with_job(cluster, small_input,
+                             SNAPSHOT_ENTRY_COUNT if needs_copy else DEFAULT_SNAPSHOT_ENTRY_COUNT)
+        leader = stop_last_voter(cluster, KEPT_ENTRY_COUNT if needs_copy else KEPT_ENTRY_COUNT // 2)
+        damage_member(cluster, 1 - leader, DAMAGES["job_id"])
+        if voter == "rebooted":
+            cluster.simulate_reboot(2)
+        cluster.start_processes([2])
+        assert_keeps_job(cluster, *job)
+
+
+def test_symbol_names_survive_the_copy_of_a_damaged_leader(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # `submit` writes a symbol table there.
+    input_file = tmp_path / "input.att"
+    input_file.write_text("0\t1\talpha\talpha\n1\t2\tbeta\tbeta\n2\n")
+    with MachineCluster(tmp_path, 3) as cluster:
+        job = start_with_job(cluster, input_file)
+        damage_leader(cluster, lambda content: content.replace(SYMBOLS_PREFIX, b"job/symbols/joc"),
+                      key=b"scrubbed/" + SYMBOLS_PREFIX)
+        cluster.simulate_reboot(2)
+        cluster.start_processes([2])
+        assert_keeps_job(cluster, *job)
+        (tmp_path / "job.syms").unlink(missing_ok=True)
+        cluster.run("download", "job", "-o", tmp_path / "result.att")
+        assert "alpha" in (tmp_path / "result.att").read_text()

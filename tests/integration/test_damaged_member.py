@@ -7,7 +7,6 @@ import struct
 import pytest
 from local_cluster import wait_until
 from machine_cluster import MachineCluster, edit_state_file
-from test_combined_procedures import request_recovery
 
 RECORD = b"\x0a\x10mirrored/job/job"
 
@@ -65,7 +64,7 @@ def test_damaged_member_changes_no_answer(tmp_path, small_input, damage):
         cluster.start_all()
         for node_id in range(3):
             wait_until(lambda: cluster.get_job_code("job", node_id) == 200)
-            assert "lost writes" not in cluster.read_log(node_id)
+            assert "event=services_restarting" not in cluster.read_log(node_id)
             assert cluster.read_saved_revision(node_id) < 1 << 20
 
 
@@ -133,7 +132,6 @@ def test_damaged_member_votes_while_the_quorum_needs_it(tmp_path, small_input):
         cluster.wait_for_problem("damaged etcd database: node 0 (")
         cluster.run("submit", "job", "--wait", *cluster.make_digest_option(small_input))
         cluster.stop_processes([0])
-        assert "is damaged" in request_recovery(cluster, 0, exit_code=2).stderr
         cluster.start_processes([0, 3])
         wait_until(lambda: "its database is damaged" in cluster.read_log(0))
 

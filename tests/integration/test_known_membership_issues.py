@@ -11,7 +11,7 @@ import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from local_cluster import BINARY, run_program, wait_until
 from machine_cluster import MachineCluster
-from test_combined_procedures import add_node, occupy_etcd_port, request_recovery
+from test_combined_procedures import occupy_etcd_port
 
 
 def mark_known_issue(reason):
@@ -58,25 +58,6 @@ def test_quorum_returns_if_a_voter_is_emptied_while_a_rebooted_one_rejoins(tmp_p
         time.sleep(25)
         if cluster.get_job_code("job", 2) != 404:
             pytest.fail("all nodes run, but have no quorum after 25 s")
-
-
-@mark_known_issue("0.3.0 saves a revision without its generation")
-def test_node_that_was_on_standby_after_a_recovery_reports_no_lost_writes(tmp_path):
-    old_binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
-    with MachineCluster(tmp_path, 1) as cluster:
-        cluster.start_all()
-        cluster.stop_processes([0])
-        request_recovery(cluster, 0)
-        cluster.start_all()
-        cluster.node_binary = old_binary
-        add_node(cluster, 1)
-        wait_until(lambda: cluster.read_saved_revision(1))
-        cluster.stop_processes([1], signal.SIGTERM)
-        cluster.node_binary = BINARY
-        cluster.start_processes([1])
-        wait_until(lambda: "lost writes" in cluster.read_log(1) or cluster.get_job_code("job", 1) == 404)
-        if "lost writes" in cluster.read_log(1):
-            pytest.fail("the upgraded node reports lost writes")
 
 
 @mark_known_issue("the nodes of 0.1.0 and those of later releases do not see each other")

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "cluster/membership/election.h"
+#include "cluster/membership/fork_detector.h"
 #include "cluster/membership/metadata_mirror.h"
 #include "cluster/membership/records.h"
 #include "cluster/membership/retirement.h"
@@ -63,11 +64,12 @@ class Membership::Impl {
     if (view.version != previous->version && view.version != config_.program_version && !view.nodes.empty()) {
       spdlog::warn("event=standby node_version={} cluster_version={}", config_.program_version, view.version);
     }
-    discovery_.observe_view(view);
+    discovery_.observe_view(view, decode_history(snapshot));
     views_.publish_value(std::make_shared<const ClusterView>(std::move(view)));
     election_task_.request_run();
     if (views_.get_value()->coordinator != previous->coordinator) voter_task_.request_run();
-    if (views_.get_value()->voters_revision != previous->voters_revision) save_task_.request_run();
+    if (views_.get_value()->voters_revision != previous->voters_revision || !discovery_.is_history_saved())
+      save_task_.request_run();
   }
 
   /// The keys of this node's previous process outlive it by up to the failure timeout.
@@ -115,7 +117,6 @@ class Membership::Impl {
   /// may be stopped.
   void keep_registered() {
     raise_thread_priority();  // To that of etcd, which would otherwise starve a voter's renewals.
-    if (!etcd_.get_gateway().get_regression().empty()) return;
     // A node that reaches only one member can do no work. This read then throws, and lets its lease expire.
     if (etcd_.get_gateway().lacks_witness()) etcd_.get_key(kCoordinatorKey);
     const auto now = Clock::now();
@@ -130,19 +131,14 @@ class Membership::Impl {
     const auto is_lost_voter = [&](const auto& entry) {
       return entry.second.voter && !entry.second.alive && !view->desired_voters.contains(entry.first);
     };
-    return {view->revision != 0,
-            registration_.is_connected(),
-            view->desired_voters.contains(config_.address.id),
-            std::ranges::any_of(view->nodes, is_lost_voter),
-            view->removed_nodes.contains(config_.address.id),
-            get_generation(view->revision)};
+    return {
+        view->revision != 0, registration_.is_connected(), view->desired_voters.contains(config_.address.id),
+        std::ranges::any_of(view->nodes, is_lost_voter), view->removed_nodes.contains(config_.address.id)};
   }
 
   void save_state() {
-    // A node that joins another generation gets its member before its lease.
-    const Revision revision = views_.get_value()->revision;
-    if (registration_.is_connected() || (revision != 0 && !discovery_.is_generation_saved(revision)))
-      discovery_.save_state();
+    // A node that joins another history gets its member before its lease.
+    if (registration_.is_connected() || !discovery_.is_history_saved()) discovery_.save_state();
     if (!has_removal_marker_ && views_.get_value()->is_drained(config_.address.id)) {
       write_file_atomically(NodeFiles(config_).removal_marker, "");
       has_removal_marker_ = true;
@@ -165,7 +161,6 @@ class Membership::Impl {
   Transport& transport_;
   std::atomic<bool> is_stopping_ = false;
   Clock::time_point rejoin_deadline_ = Clock::now() + kRejoinTimeout;
-  const File lock_ = lock_node_directories(config_);
   std::atomic<bool> has_removal_marker_ = std::filesystem::exists(NodeFiles(config_).removal_marker);
   VoterDiscovery discovery_{config_, transport_};
   EtcdClient& etcd_ = discovery_.get_etcd();
@@ -173,6 +168,7 @@ class Membership::Impl {
   Observable<ClusterView> views_;
   Registration registration_{config_, etcd_, views_, transport_};
   const MembershipContext context_{config_, etcd_, views_, registration_};
+  ForkDetector fork_detector_{config_, discovery_};
   Election election_{context_};
   RetirementManager retirement_manager_{context_};
   VoterManager voter_manager_{context_, transport_};
@@ -183,8 +179,7 @@ class Membership::Impl {
          return find_member_address(url, *views_.get_value(), config_.seeds);
        },
        [this] { return discovery_.get_latest_voters(); },
-       [this](VoterList voters) { discovery_.replace_voters(std::move(voters)); },
-       [this](EtcdClient& member) { upgrade_recovered_cluster(member, config_.program_version); }},
+       [this] { return discovery_.get_history().generation; }},
       transport_};
 
   // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.
@@ -198,8 +193,8 @@ class Membership::Impl {
       start_task("voter management", kVoterCheckInterval, [this] { voter_manager_.manage_voters(); });
   PeriodicTask retirement_task_ =
       start_task("retirement", kVoterCheckInterval, [this] { retirement_manager_.retire_lost_members(); });
-  PeriodicTask history_task_ =
-      start_task("choosing the history", kVoterCheckInterval, [this] { discovery_.choose_history(); });
+  PeriodicTask fork_task_ = start_task("fork detection", kVoterCheckInterval,
+                                       [this] { fork_detector_.detect_fork(registration_.is_connected()); });
   PeriodicTask discovery_task_ =
       start_task("voter discovery", kDiscoveryInterval, [this] { spread_voter_list(); });
   const Subscription view_subscription_ = snapshots_.subscribe(std::bind_front(&Impl::update_view, this));
@@ -217,23 +212,33 @@ bool Membership::is_connected() const { return impl_->registration_.is_connected
 
 VoterList Membership::get_latest_voters() const { return impl_->discovery_.get_latest_voters(); }
 
-std::vector<NodeAddress> Membership::list_unknown_voters() const {
-  return impl_->discovery_.list_unknown_peer_voters(*get_view());
+std::vector<NodeAddress> Membership::list_diverged_voters() const {
+  return impl_->discovery_.list_diverged_voters();
+}
+
+EtcdHistory Membership::get_history() const { return impl_->discovery_.get_history(); }
+
+bool Membership::needs_restart() const { return impl_->discovery_.needs_restart(); }
+
+void Membership::replace_etcd(const EtcdHistory& history, const std::vector<NodeId>& peers,
+                              const std::function<void(EtcdClient&)>& import_records) {
+  const NodeAddress& address = impl_->config_.address;
+  VoterList voters{.addresses = {address}, .current_count = 1, .history = history};
+  impl_->supervisor_.replace_database(history.generation, [&](EtcdClient& etcd) {
+    import_records(etcd);
+    voters.revision =
+        etcd.put_key(kVotersKey, nlohmann::json(VoterRecord{{address.id}, {address.id}}).dump());
+  });
+  impl_->discovery_.switch_history(std::move(voters));
+  impl_->discovery_.exchange_voters(peers);
 }
 
 void Membership::require_added_node(NodeId node_id) {
   const auto view = get_view();
   if (view->has_node_id(node_id)) return;
-  if (const std::string regression = get_etcd().get_gateway().get_regression(); !regression.empty())
-    throw UnavailableError(regression);
   if (!is_connected() || view->revision == 0)
     throw UnavailableError("this node has no connection to a quorum of the voters");
   throw UnavailableError(describe_lost_addition(node_id));
-}
-
-void Membership::record_job_submission(Revision revision, double unix_time) {
-  if (impl_->discovery_.record_use(revision, static_cast<std::int64_t>(1000 * unix_time)))
-    impl_->save_task_.request_run();
 }
 
 bool Membership::is_drained() const {

@@ -18,7 +18,7 @@ namespace dfamin {
 /// "cluster/" and "mirrored/cluster/". Thread-safe.
 class Membership {
  public:
-  /// Creates and locks the data directory. Does not wait for etcd, which may lack quorum for any time.
+  /// The caller holds lock_node_directories. Does not wait for etcd, which may lack quorum for any time.
   /// `transport` must outlive this object.
   Membership(const NodeConfig& config, Transport& transport);
   /// Deregisters the node and stops its etcd member.
@@ -43,14 +43,22 @@ class Membership {
 
   /// Known without a quorum. The revision is 0 if this node knows only its seeds.
   VoterList get_latest_voters() const;
-  /// The voters that a peer has named and the view has never had, as after a rollback.
-  std::vector<NodeAddress> list_unknown_voters() const;
+  /// See VoterDiscovery::list_diverged_voters.
+  std::vector<NodeAddress> list_diverged_voters() const;
+  /// Of the etcd that this node uses, or waits for. Known without a quorum.
+  EtcdHistory get_history() const;
+
+  /// Whether the node has seen writes that its etcd may lack, as after a rebuild. Anything in the node's
+  /// memory may depend on them, so it must construct its services again.
+  bool needs_restart() const;
+
+  /// Makes this node the only voter of a new etcd with `history`, which `import_records` fills, and tells
+  /// `peers`. The member starts with the restart of the node's services.
+  void replace_etcd(const EtcdHistory& history, const std::vector<NodeId>& peers,
+                    const std::function<void(EtcdClient&)>& import_records);
 
   /// Throws UnavailableError if the view lacks the `cluster add` of `node_id`. Does not block.
   void require_added_node(NodeId node_id);
-
-  /// Records that a job at `revision` was submitted at `unix_time`. See VoterDiscovery::choose_history.
-  void record_job_submission(Revision revision, double unix_time);
 
   /// Both have the contract of Observable::subscribe. The view is updated before the mirror's subscribers
   /// run.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "etcd/client/revision_offset.h"
+
 namespace dfamin {
 
 using nlohmann::json;
@@ -76,6 +78,16 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
     node.voter = voters.current.contains(node_id);
   }
   return view;
+}
+
+EtcdHistory decode_history(const MirrorSnapshot& snapshot) {
+  const MirrorSnapshot::Entries& entries = snapshot.get_entries();
+  EtcdHistory history{{.counter = get_generation_counter(snapshot.get_revision())}};
+  if (const auto entry = entries.find(kNonceKey); entry != entries.end())
+    history.generation.nonce = std::stoull(entry->second.value);
+  if (const auto entry = entries.find(kMemberChangesKey); entry != entries.end())
+    history.member_changes = json::parse(entry->second.value);
+  return history;
 }
 
 ClusterView fetch_view(EtcdClient& etcd) {

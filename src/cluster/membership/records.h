@@ -52,6 +52,7 @@ inline NodeId parse_node_key(const std::string& key) { return std::stoul(key.sub
 /// `entries` are those under kViewPrefix. Node records that `previous` already has are not parsed again.
 ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
                         const ClusterView& previous = {});
+EtcdHistory decode_history(const MirrorSnapshot& snapshot);
 /// A linearizable read.
 ClusterView fetch_view(EtcdClient& etcd);
 

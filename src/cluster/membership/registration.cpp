@@ -1,14 +1,12 @@
 #include "cluster/membership/registration.h"
 
 #include <absl/random/random.h>
-#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
 #include "cluster/membership/records.h"
 #include "config/formation_record.h"
 #include "config/node_files.h"
-#include "etcd/client/etcd_gateway.h"
 #include "etcd/supervisor/local_member.h"
 
 namespace dfamin {
@@ -18,14 +16,6 @@ namespace {
 constexpr std::chrono::milliseconds kRegistrationInterval{8};
 /// JSON readers that use doubles represent smaller integers exactly.
 constexpr std::uint64_t kIncarnationLimit = std::uint64_t{1} << 53;
-
-/// A node takes part in one history at a time, so no other history has a key of it with a later time.
-std::string make_registration_key(NodeId node_id, const std::string& previous_key) {
-  const std::int64_t previous_time =
-      previous_key.empty() ? 0 : std::stoll(previous_key.substr(previous_key.rfind('/') + 1));
-  return fmt::format("cluster/v1/registered/{}/{:020}", node_id,
-                     std::max(absl::ToUnixMillis(absl::Now()), previous_time + 1));
-}
 
 }  // namespace
 
@@ -117,17 +107,12 @@ void Registration::register_node() {
   const LeaseId lease = etcd_.grant_lease(config_.failure_timeout);
   record_formation(config_);
   const NodeId node_id = node_.address.id;
-  const std::string previous_key = etcd_.get_gateway().get_required_key();
-  const std::string key = make_registration_key(node_id, previous_key);
-  Transaction registration{
+  const Transaction registration{
       .on_success = {make_get(kCoordinatorKey), make_delete(make_node_key(kPendingPrefix, node_id)),
                      make_put(make_node_key(kNodePrefix, node_id), nlohmann::json(node_).dump()),
-                     make_put(make_node_key(get_lease_prefix(node_.version), node_id), "", lease),
-                     make_put(key, "")},
+                     make_put(make_node_key(get_lease_prefix(node_.version), node_id), "", lease)},
       .needs_confirmation = false};
-  if (!previous_key.empty()) registration.on_success.push_back(make_delete(previous_key));
   const TransactionResult result = etcd_.commit_transaction(registration);
-  etcd_.get_gateway().set_required_key(key);
   registration_revision_ = result.revision;
   lease_ = lease;
   spdlog::info("node {} registered at revision {}", node_id, result.revision);

@@ -40,9 +40,4 @@ void upgrade_cluster(const MembershipContext& context) {
     spdlog::info("event=cluster_version_set version={}", version);
 }
 
-void upgrade_recovered_cluster(EtcdClient& member, const std::string& version) {
-  const std::string cluster_version = member.get_key(kVersionKey).value_or(KeyValue{}).value;
-  if (strverscmp(version.c_str(), cluster_version.c_str()) > 0) member.put_key(kVersionKey, version);
-}
-
 }  // namespace dfamin

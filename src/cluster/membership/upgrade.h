@@ -13,8 +13,4 @@ bool is_upgrade_due(const ClusterView& view, const std::string& version);
 /// Advances the cluster to this node's version if that is due. Throws UnavailableError.
 void upgrade_cluster(const MembershipContext& context);
 
-/// Advances a recovered `member` to `version` without a majority, which may be gone. That also keeps out
-/// the releases that do not know its RecoveryHistory.
-void upgrade_recovered_cluster(EtcdClient& member, const std::string& version);
-
 }  // namespace dfamin

@@ -7,60 +7,17 @@
 #include "cluster/membership/records.h"
 #include "config/node_files.h"
 #include "etcd/client/etcd_gateway.h"
-#include "etcd/supervisor/disk_seal.h"
-#include "etcd/supervisor/local_member.h"
 #include "net/rpc.h"
 
 namespace dfamin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HighWaterMark, cluster_id, revision)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterDiscovery::State, cluster_name, node_id, voters, high_water_mark)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterDiscovery::State, cluster_name, node_id, voters)
 
 namespace {
 
 constexpr MethodId kExchangeVotersMethod = 200;
 constexpr std::chrono::seconds kExchangeTimeout{1};
-
-std::vector<NodeAddress> list_unknown_voters(VoterList voters, const ClusterView& view) {
-  std::erase_if(voters.addresses, [&](const NodeAddress& voter) {
-    return view.nodes.contains(voter.id) || view.removed_nodes.contains(voter.id);
-  });
-  return voters.addresses;
-}
-
-/// One node is never enough, because its ID may be damaged.
-bool is_quorum(std::size_t node_count, const VoterList& voters) {
-  return node_count > 1 && 2 * node_count > voters.addresses.size();
-}
-
-/// Returns whether `other` has the same generation as `voters`, and a later use.
-bool merge_use_time(VoterList& voters, const VoterList& other) {
-  if (get_generation(other.revision) != get_generation(voters.revision) ||
-      other.last_use_time <= voters.last_use_time)
-    return false;
-  voters.last_use_time = other.last_use_time;
-  return true;
-}
-
-struct HistoryState {
-  bool has_quorum = false;  ///< A majority of the voters answer and have their data. They need not serve yet.
-  std::int64_t last_use_time = 0;
-};
-
-HistoryState fetch_history_state(Transport& transport, VoterList voters) {
-  if (voters.revision <= 0) return {};
-  std::size_t member_count = 0;
-  bool has_leader = false;
-  for (const VoterReport& report : fetch_voter_reports(transport, voters.addresses)) {
-    if (report.disk == DiskState::kEmpty || report.recorded_voters.revision <= 0 ||
-        get_generation(report.recorded_voters.revision) != get_generation(voters.revision))
-      continue;
-    ++member_count;
-    has_leader |= report.has_leader;
-    merge_use_time(voters, report.recorded_voters);
-  }
-  return {has_leader || 2 * member_count > voters.current_count, voters.last_use_time};
-}
+constexpr std::chrono::minutes kDivergenceLifetime{1};
 
 }  // namespace
 
@@ -68,13 +25,12 @@ VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
     : config_(config),
       transport_(transport),
       saved_state_(load_state()),
-      etcd_({.credentials = config.credentials, .high_water_mark = saved_state_.high_water_mark}) {
+      etcd_({.credentials = config.credentials}) {
   for (const NodeAddress& seed : config.seeds) transport.set_peer_address(seed.id, seed.get_peer_address());
-  etcd_.get_gateway().set_required_key(saved_state_.registration_key);
   adopt_voters(saved_state_.voters);
   serve_calls<VoterList>(transport, kExchangeVotersMethod, [this](VoterList voters) {
     observe_peer_voters(std::move(voters));
-    return get_voters();
+    return get_newest_voters();
   });
 }
 
@@ -87,8 +43,9 @@ std::vector<NodeId> VoterDiscovery::list_voter_ids() const {
   return node_ids;
 }
 
-void VoterDiscovery::observe_view(const ClusterView& view) {
-  VoterList voters{.revision = view.voters_revision};
+void VoterDiscovery::observe_view(const ClusterView& view, const EtcdHistory& history) {
+  if (view.voters_revision == 0) return;  // The first coordinator has yet to record the voters.
+  VoterList voters{.revision = view.voters_revision, .history = history};
   std::set<NodeId> departing_voters;
   for (const auto& [node_id, node] : view.nodes) {
     if (node.voter || view.desired_voters.contains(node_id)) voters.addresses.push_back(node.address);
@@ -100,150 +57,93 @@ void VoterDiscovery::observe_view(const ClusterView& view) {
 
 void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& view) {
   is_connected_ = is_connected;
-  disable_if_superseded(view);
-  const Revision revision = get_voters().revision;
-  if (!is_connected || revision <= view.voters_revision) return;
+  const VoterList voters = get_voters();
+  if (!is_connected || voters.revision <= view.voters_revision) return;
   const ClusterView current_view = fetch_view(etcd_);
   std::unique_lock lock(mutex_);
-  if (voters_.revision == revision && revision > current_view.revision)
-    voters_ = {.revision = -1, .addresses = voters_.addresses};
-  lock.unlock();
-  observe_view(current_view);
-}
-
-/// The later voters can serve without this node, so whatever its own etcd accepts would be lost.
-void VoterDiscovery::disable_if_superseded(const ClusterView& view) {
-  std::unique_lock lock(mutex_);
-  const VoterList voters = newest_peer_voters_;
-  lock.unlock();
-  if (view.revision == 0 || !is_quorum(list_unknown_voters(voters, view).size(), voters) ||
-      (!etcd_.get_gateway().get_regression().empty() && !has_member_data()))
-    return;
-  // A disconnected node may have adopted the later voters, which confirm no reply of its own member.
-  EtcdClient member({.endpoints = {config_.address.get_etcd_client_url()},
-                     .credentials = config_.credentials,
-                     .timeout = kExchangeTimeout});
-  ClusterView current_view;
-  try {
-    current_view = fetch_view(is_connected_ ? etcd_ : member);
-  } catch (const UnavailableError& error) {
-    if (etcd_.get_gateway().get_regression().empty())
-      return spdlog::debug("the view may merely be outdated: {}", error.what());
-    current_view = view;  // A member that follows the later leader answers no read.
+  if (voters_.revision == voters.revision && voters.revision > current_view.revision) {
+    voters_.revision = -1;
+    newest_peer_voters_ = {};
   }
-  if (get_generation(voters.revision) != get_generation(current_view.revision) ||
-      !is_quorum(fetch_voter_reports(transport_, list_unknown_voters(voters, current_view)).size(), voters))
-    return;
-  abandon_history(
-      "this node was rolled back to before a `cluster add`, and the later voters are a quorum without it");
-}
-
-/// Stops the member and disables the node. Nothing is erased until the operator accepts the loss.
-void VoterDiscovery::abandon_history(const std::string& evidence) {
-  if (has_member_data()) write_file_atomically(NodeFiles(config_).superseded_marker, "");
-  etcd_.get_gateway().record_regression(evidence);
-}
-
-bool VoterDiscovery::has_member_data() const {
-  const NodeFiles files(config_);
-  return std::filesystem::exists(files.etcd_directory / "member") &&
-         !std::filesystem::exists(files.superseded_marker);
+  lock.unlock();
+  observe_view(current_view, voters.history);
 }
 
 void VoterDiscovery::observe_peer_voters(VoterList voters) {
-  record_use(voters.revision, voters.last_use_time);
-  std::unique_lock lock(mutex_);
-  const std::int64_t generation = get_generation(voters.revision);
-  const bool is_other_generation = generation != get_generation(voters_.revision);
   if (voters.revision <= 0) return;
-  VoterList& newest = is_other_generation ? other_histories_[generation] : newest_peer_voters_;
-  if (voters.revision > newest.revision) newest = voters;
-  lock.unlock();
-  if (!is_connected_ && !is_other_generation) adopt_voters(std::move(voters));
-}
-
-void VoterDiscovery::choose_history() {
   std::unique_lock lock(mutex_);
-  std::map<std::int64_t, VoterList> histories = std::exchange(other_histories_, {});
-  lock.unlock();
-  if (histories.empty() || is_recovery_requested(NodeFiles(config_))) return;
-  for (auto& [generation, voters] : histories) {
-    const VoterList own_voters = get_voters();
-    if (generation == get_generation(own_voters.revision)) continue;
-    const HistoryState other = fetch_history_state(transport_, voters);
-    if (!other.has_quorum) continue;
-    const HistoryState own = fetch_history_state(transport_, own_voters);
-    const bool is_participant = is_connected_ || has_member_data();
-    if ((is_participant || own.has_quorum) &&
-        std::pair(own.last_use_time, own_voters.revision) > std::pair(other.last_use_time, voters.revision))
-      continue;
-    const bool is_list_outdated =
-        voters.revision > own_voters.revision &&
-        get_generation(etcd_.get_gateway().get_high_water_mark().revision) == generation;
-    // Members of generation 0 need no marker, because a recovered one makes them exit. A valid member whose
-    // node has lost its state file also seems to have that generation.
-    if (is_participant && !is_list_outdated && get_generation(own_voters.revision) != 0)
-      abandon_history("this node belongs to a `cluster recover` that the other voters have gone on without");
-    voters.last_use_time = other.last_use_time;
-    lock.lock();
-    voters_ = {.revision = voters.revision - 1, .addresses = voters.addresses};  // Generations have no order.
-    lock.unlock();
-    adopt_voters(std::move(voters));
+  if (!voters.history.contains(voters_.history) && !voters_.history.contains(voters.history)) {
+    diverged_voters_ = voters;
+    divergence_expiry_time_ = Clock::now() + kDivergenceLifetime;
   }
-}
-
-bool VoterDiscovery::record_use(Revision revision, std::int64_t use_time) {
-  const std::lock_guard lock(mutex_);
-  return merge_use_time(voters_, {.revision = revision, .last_use_time = use_time});
+  if (!voters.supersedes(voters_)) return;
+  if (voters.supersedes(newest_peer_voters_)) newest_peer_voters_ = voters;
+  const bool is_rebuilt =
+      voters.history.generation.nonce != 0 && voters.history.generation != voters_.history.generation;
+  lock.unlock();
+  if (!is_connected_ || is_rebuilt) adopt_voters(std::move(voters));
 }
 
 void VoterDiscovery::exchange_voters(const std::vector<NodeId>& peers) {
-  for (const auto& [peer, reply] : call_peers<VoterList>(transport_, peers, kExchangeVotersMethod,
-                                                         encode_message(get_voters()), kExchangeTimeout)) {
+  for (const auto& [peer, reply] : call_peers<VoterList>(
+           transport_, peers, kExchangeVotersMethod, encode_message(get_newest_voters()), kExchangeTimeout)) {
     observe_peer_voters(reply);
   }
 }
 
+VoterList VoterDiscovery::get_newest_voters() const {
+  const std::lock_guard lock(mutex_);
+  return voters_.history.contains(newest_peer_voters_.history) || !newest_peer_voters_.supersedes(voters_)
+             ? voters_
+             : newest_peer_voters_;
+}
+
 VoterList VoterDiscovery::get_latest_voters() const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::max(voters_, recorded_voters_, {}, &VoterList::revision);
+  return recorded_voters_.supersedes(voters_) ? recorded_voters_ : voters_;
 }
 
-std::vector<NodeAddress> VoterDiscovery::list_unknown_peer_voters(const ClusterView& view) const {
+std::vector<NodeAddress> VoterDiscovery::list_diverged_voters() const {
   const std::lock_guard lock(mutex_);
-  return list_unknown_voters(newest_peer_voters_, view);
+  return Clock::now() < divergence_expiry_time_ ? diverged_voters_.addresses : std::vector<NodeAddress>{};
 }
 
-void VoterDiscovery::replace_voters(VoterList voters) {
+void VoterDiscovery::switch_history(VoterList voters) {
   adopt_voters(std::move(voters));
+  end_history();
   save_state();
+}
+
+/// The services would otherwise wait for their calls before they restart.
+void VoterDiscovery::end_history() {
+  has_switched_history_ = true;
+  etcd_.get_gateway().abort_calls();
+}
+
+bool VoterDiscovery::needs_restart() {
+  return (has_switched_history_ || etcd_.get_gateway().is_outdated()) && is_history_saved();
 }
 
 void VoterDiscovery::save_state() {
   const std::lock_guard lock(save_mutex_);
-  State state{config_.cluster_name, config_.address.id, get_voters(),
-              etcd_.get_gateway().get_high_water_mark(), etcd_.get_gateway().get_required_key()};
-  if (state.voters.revision != recorded_revision_) {
+  State state{config_.cluster_name, config_.address.id, get_voters()};
+  const bool is_changed = state.voters.revision != saved_state_.voters.revision ||
+                          state.voters.history != saved_state_.voters.history;
+  if (state.voters.revision > 0 && (is_changed || !has_recorded_formation_)) {
     record_formation(config_, state.voters);
-    recorded_revision_ = state.voters.revision;
+    has_recorded_formation_ = true;
     const std::lock_guard voters_lock(mutex_);
     recorded_voters_ = state.voters;
   }
-  if (state.voters.revision == saved_state_.voters.revision &&
-      state.voters.last_use_time == saved_state_.voters.last_use_time &&
-      state.high_water_mark == saved_state_.high_water_mark &&
-      state.registration_key == saved_state_.registration_key)
-    return;
-  nlohmann::json record = state;
-  record["registration_key"] = state.registration_key;
-  write_state_file(NodeFiles(config_).state, std::move(record));
+  if (!is_changed) return;
+  write_state_file(NodeFiles(config_).state, state);
+  const std::lock_guard voters_lock(mutex_);
   saved_state_ = std::move(state);
 }
 
-bool VoterDiscovery::is_generation_saved(Revision revision) {
-  const std::scoped_lock lock(save_mutex_, mutex_);
-  return get_generation(saved_state_.high_water_mark.revision) == get_generation(revision) &&
-         get_generation(recorded_voters_.revision) == get_generation(revision);
+bool VoterDiscovery::is_history_saved() const {
+  const std::lock_guard lock(mutex_);
+  return saved_state_.voters.history == voters_.history;
 }
 
 VoterDiscovery::State VoterDiscovery::load_state() const {
@@ -252,9 +152,7 @@ VoterDiscovery::State VoterDiscovery::load_state() const {
   if (!stored)
     return {.voters = {.addresses = config_.initial_voters.empty() ? config_.seeds
                                                                    : config_.get_initial_voter_addresses()}};
-  auto& [cluster_name, node_id, voters, high_water_mark, registration_key] = *stored;
-  // The only optional field: releases up to 0.3.0 do not write it.
-  registration_key = read_state_file(file).value_or(nlohmann::json::object()).value("registration_key", "");
+  const auto& [cluster_name, node_id, voters] = *stored;
   if (cluster_name != config_.cluster_name || node_id != config_.address.id) {
     throw InvalidInputError(fmt::format(
         "{} belongs to node {} of cluster {}, but this is node {} of cluster {}",
@@ -270,9 +168,12 @@ VoterList VoterDiscovery::get_voters() const {
 
 void VoterDiscovery::adopt_voters(VoterList voters, const std::set<NodeId>& departing_voters) {
   const std::lock_guard lock(mutex_);
-  if (voters.revision <= voters_.revision) return;
-  merge_use_time(voters, voters_);
-  if (voters.revision > 0) merge_use_time(voters, recorded_voters_);
+  if (!voters.supersedes(voters_)) return;
+  const Generation generation = voters.history.generation;
+  if (voters_.revision > 0 && generation.nonce != 0 && generation != voters_.history.generation) {
+    spdlog::info("event=generation_changed generation={}", generation.counter);
+    end_history();
+  }
   voters_ = std::move(voters);
   // Each node has its own order, so the clients of a failed member spread over the others.
   std::ranges::shuffle(voters_.addresses, std::mt19937(config_.address.id));
@@ -284,7 +185,7 @@ void VoterDiscovery::adopt_voters(VoterList voters, const std::set<NodeId>& depa
     endpoints.insert(voter.id == config_.address.id ? endpoints.begin() : endpoints.end(),
                      voter.get_etcd_client_url());
   }
-  etcd_.get_gateway().set_generation(get_generation(voters_.revision));
+  etcd_.get_gateway().require_history(voters_.history);
   etcd_.get_gateway().set_voter_count(voters_.current_count);
   etcd_.get_gateway().set_endpoints(std::move(staying_endpoints), departing_endpoints);
 }

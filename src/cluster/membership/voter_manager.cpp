@@ -5,7 +5,6 @@
 
 #include "base/host_lookup.h"
 #include "cluster/membership/records.h"
-#include "etcd/client/recovery_history.h"
 #include "etcd/supervisor/local_member.h"
 #include "etcd/supervisor/member_requests.h"
 
@@ -64,9 +63,7 @@ void VoterManager::manage_voters() {
   record.desired = select_voters(availability_.list_candidates(*view, states, Clock::now()));
   std::optional<std::size_t> removal_index = plan_member_removal(states, record.desired);
   if (!removal_index) removal_index = find_blocking_voter(*view, states);
-  // Only a newer record replaces the list of one voter that a recovery gives to the nodes.
-  const bool follows_recovery = get_generation(view->voters_revision) == get_generation(view->revision);
-  if (!removal_index && follows_recovery && record == get_voter_record(*view)) return;
+  if (!removal_index && record == get_voter_record(*view)) return;
 
   const Transaction publication{{view->coordinator->get_fence()},
                                 {make_put(kVotersKey, nlohmann::json(record).dump())}};

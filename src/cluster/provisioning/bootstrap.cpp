@@ -14,7 +14,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
 constexpr std::chrono::seconds kConfirmationInterval{3};
-constexpr NodeId kOperatorId = std::numeric_limits<NodeId>::max() - 1;
 
 std::vector<NodeAddress> list_absent_voters(const NodeConfig& config,
                                             const std::vector<VoterReport>& reports) {

@@ -6,6 +6,9 @@
 
 namespace dfamin {
 
+/// The ID under which a command calls the nodes.
+inline constexpr NodeId kOperatorId = std::numeric_limits<NodeId>::max() - 1;
+
 /// Lets a new cluster form as soon as a majority of its initial voters run, and returns when it has formed.
 /// Safe to repeat: it creates no cluster if `directory` or any voter that answers records an earlier one. The
 /// nodes cannot decide this, because an absent voter may hold the last copy of a cluster whose other voters

@@ -5,11 +5,8 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "base/process.h"
 #include "cluster/membership/records.h"
 #include "config/node_files.h"
-#include "etcd/supervisor/disk_seal.h"
-#include "etcd/supervisor/local_member.h"
 
 namespace dfamin {
 namespace {
@@ -184,39 +181,11 @@ void ClusterAdmin::update_seeds(const ClusterView& view) const {
     if (config.seeds != seeds || !config.initial_voters.empty())
       replace_seeds(seeds, directory_.get_node_config_file(node_id));
   }
-}
-
-void request_recovery(const NodeConfig& config) {
-  const NodeFiles files(config);
-  if (find_lock_holder(files.lock))
-    throw InvalidInputError(fmt::format("node {} is running; stop it first", config.address.id));
-  const RaftLogSummary log = read_raft_log(files.etcd_directory);
-  if (log.position.index == 0) {
-    throw InvalidInputError(
-        fmt::format("{} holds no etcd log; choose a node that was a voter", files.etcd_directory.string()));
+  std::set<NodeId> retired_nodes;
+  for (const auto& [node_id, node] : view.nodes) {
+    if (node.retired) retired_nodes.insert(node_id);
   }
-  if (is_stored_member_learner(files)) {
-    throw InvalidInputError(
-        fmt::format("node {} was still joining etcd; choose a node that was a voter", config.address.id));
-  }
-  if (log.removal_index != 0) {
-    throw InvalidInputError(
-        fmt::format("node {} was leaving etcd; choose a node that stayed a voter", config.address.id));
-  }
-  if (std::filesystem::exists(files.damage_marker)) {
-    throw InvalidInputError(fmt::format(
-        "the etcd database of node {} is damaged; choose another voter or, if none is left, delete {}",
-        config.address.id, files.damage_marker.string()));
-  }
-  create_private_directory(config.runtime_directory);
-  record_recovery_request(files);
-  if (std::filesystem::remove(files.superseded_marker)) sync_directory(files.etcd_directory);
-  // The accepted loss includes the writes that this node has seen on other members.
-  if (std::optional<nlohmann::json> state = read_state_file(files.state)) {
-    (*state)["high_water_mark"]["revision"] = 0;
-    state->erase("registration_key");
-    write_state_file(files.state, *state);
-  }
+  directory_.record_retired_nodes(retired_nodes);
 }
 
 }  // namespace dfamin

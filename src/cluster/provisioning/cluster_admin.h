@@ -31,8 +31,4 @@ class ClusterAdmin {
   EtcdClient etcd_;
 };
 
-/// Makes a stopped node the only voter at its next start, after most voters were lost for good. Writes that
-/// its member had not received are lost. Throws InvalidInputError if the node runs or has no etcd data.
-void request_recovery(const NodeConfig& config);
-
 }  // namespace dfamin

@@ -1,7 +1,6 @@
 #include "etcd/client/confirmation.h"
 
 #include <array>
-#include <map>
 #include <span>
 
 namespace dfamin {
@@ -120,23 +119,6 @@ bool has_same_range(EtcdGateway& gateway, const CallOptions& witness, const json
   return meets_expectations(
       gateway, witness,
       std::array{expect_entries(request, result.revision, result.entries, result.key_count)});
-}
-
-bool has_same_events(EtcdGateway& gateway, const CallOptions& witness,
-                     const std::vector<WatchEvent>& events) {
-  std::map<std::string, Entries> final_entries;
-  for (const WatchEvent& event : events)
-    final_entries[event.entry.key] = event.is_deletion ? Entries{} : Entries{event.entry};
-  std::vector<Expectation> expectations;
-  expectations.reserve(final_entries.size());
-  for (const auto& [key, entries] : final_entries)
-    expectations.push_back(
-        expect_entries(encode_key(key), events.back().entry.mod_revision, entries, entries.size()));
-  for (std::size_t index = 0; index < expectations.size(); index += kMaxTransactionOperations) {
-    const std::size_t count = std::min(kMaxTransactionOperations, expectations.size() - index);
-    if (!meets_expectations(gateway, witness, std::span(expectations).subspan(index, count))) return false;
-  }
-  return true;
 }
 
 }  // namespace dfamin

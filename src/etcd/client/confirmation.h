@@ -16,7 +16,4 @@ bool has_same_outcome(EtcdGateway& gateway, const CallOptions& witness, const Tr
 bool has_same_range(EtcdGateway& gateway, const CallOptions& witness, const nlohmann::json& request,
                     const RangeResult& result);
 
-/// Whether the keys of `events` are as they leave them, at the revision of the last one.
-bool has_same_events(EtcdGateway& gateway, const CallOptions& witness, const std::vector<WatchEvent>& events);
-
 }  // namespace dfamin

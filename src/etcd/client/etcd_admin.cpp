@@ -92,7 +92,7 @@ bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::str
     own = member.get_prefix(prefix, Consistency::kMonotonic);
   } catch (const DamagedMemberError& error) {
     spdlog::error("{}", error.what());
-    own.revision = member.commit_transaction({}).revision;
+    return true;
   }
   return cluster.get_confirmed_prefix(prefix, own.revision).entries != own.entries;
 }

@@ -47,7 +47,8 @@ MemberStatus fetch_member_status(EtcdClient& member, std::optional<std::chrono::
 /// of the Raft log, and no member that answers has the same.
 bool has_deviating_revision(EtcdClient& cluster, const std::string& endpoint);
 
-/// Returns whether the entries of `member` under `prefix` differ from those of two others.
+/// Returns whether the entries of `member` under `prefix` fail their checksums, or differ from those of two
+/// others.
 bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::string& prefix);
 
 enum class Maintenance : std::uint8_t { kNone, kCompact, kDefragment, kClearAlarms };

@@ -27,7 +27,7 @@ auto decode_reply(EtcdGateway& gateway, MemberReply& reply, auto decode) try {
 MemberReply request_range(EtcdGateway& gateway, json request, CallOptions options) {
   request["serializable"] = true;
   options.requires_leader = false;
-  if (!request.contains("revision")) options.revision_check = RevisionCheck::kMemberLags;
+  if (!request.contains("revision")) options.revision_check = RevisionCheck::kMonotonic;
   return gateway.call_member("kv/range", request, options);
 }
 
@@ -49,7 +49,8 @@ TransactionResult run_read_transaction(EtcdGateway& gateway, const Transaction& 
   // Without the barrier, etcd 3.4 can answer with stale data after a pause.
   json request = encode_barrier();
   request["success"].push_back(json{{"request_txn", encode_transaction(transaction)}});
-  MemberReply reply = gateway.call_member("kv/txn", request, {.revision_check = RevisionCheck::kWritesLost});
+  MemberReply reply =
+      gateway.call_member("kv/txn", request, {.revision_check = RevisionCheck::kLinearizable});
   TransactionResult result = decode_reply(gateway, reply, [](json& body) {
     return decode_transaction(body.at("responses").at(0).at("response_txn"), get_revision(body));
   });
@@ -71,7 +72,7 @@ TransactionResult run_read_transaction(EtcdGateway& gateway, const Transaction& 
     } catch (const UnavailableError&) {
       return false;
     }
-    gateway.raise_high_water_mark(later.revision);
+    gateway.record_revision(later.revision);
     result = std::move(later);
     return true;
   });
@@ -81,7 +82,7 @@ TransactionResult run_read_transaction(EtcdGateway& gateway, const Transaction& 
 TransactionResult run_write_transaction(EtcdGateway& gateway, const Transaction& transaction) {
   MemberReply reply = gateway.call_member("kv/txn", encode_transaction(transaction),
                                           {.is_idempotent = false,
-                                           .revision_check = RevisionCheck::kWritesLost,
+                                           .revision_check = RevisionCheck::kLinearizable,
                                            .attempt_timeout = kWriteAttemptTimeout});
   TransactionResult result =
       decode_reply(gateway, reply, [](json& body) { return decode_transaction(body, get_revision(body)); });
@@ -128,7 +129,7 @@ RangeResult EtcdClient::get_confirmed_prefix(const std::string& prefix, std::opt
       RangeResult result = read_from_member(*gateway_, request, {.endpoint = endpoint});
       result.revision = *revision;
       if (endpoints.size() == 1 || std::ranges::count(replies, result.entries) > 0) {
-        gateway_->raise_high_water_mark(*revision);
+        gateway_->record_revision(*revision);
         return result;
       }
       replies.push_back(std::move(result.entries));
@@ -168,7 +169,7 @@ TransactionResult EtcdClient::commit_transaction(const Transaction& transaction)
 
 LeaseId EtcdClient::grant_lease(std::chrono::seconds time_to_live) {
   return get_integer(gateway_->call_method("lease/grant", {{"TTL", time_to_live.count()}},
-                                           {.revision_check = RevisionCheck::kWritesLost}),
+                                           {.revision_check = RevisionCheck::kLinearizable}),
                      "ID");
 }
 
@@ -186,7 +187,7 @@ void EtcdClient::revoke_lease(LeaseId lease, std::chrono::milliseconds timeout) 
   }
 }
 
-bool EtcdClient::watch_prefix(const std::string& prefix, Revision start_revision,
+void EtcdClient::watch_prefix(const std::string& prefix, Revision start_revision,
                               const std::stop_token& stop_token,
                               const std::function<bool(std::vector<WatchEvent>)>& callback) {
   json request = encode_prefix(prefix);
@@ -205,16 +206,13 @@ bool EtcdClient::watch_prefix(const std::string& prefix, Revision start_revision
       }
     });
     if (events.empty()) return !is_canceled;
-    gateway_->confirm_reply(reply, events.back().entry.mod_revision, [&](const CallOptions& witness) {
-      return has_same_events(*gateway_, witness, events);
-    });
+    gateway_->record_revision(events.back().entry.mod_revision);
     return callback(std::move(events)) && !is_canceled;
   };
   // A random duration keeps nodes that started together from reconnecting together.
   const std::chrono::milliseconds duration(
       absl::Uniform(absl::BitGen(), kMaxWatchDuration.count() / 2, kMaxWatchDuration.count()));
   gateway_->stream_method("watch", {{"create_request", request}}, duration, stop_token, handle_messages);
-  return !is_canceled;
 }
 
 }  // namespace dfamin

@@ -133,30 +133,21 @@ struct WatchEvent {
   KeyValue entry;  ///< A deletion has only `key` and `mod_revision`.
 };
 
-/// Which etcd cluster a client has talked to, and its highest confirmed revision. Zero if none.
-struct HighWaterMark {
-  std::uint64_t cluster_id = 0;
-  Revision revision = 0;
-
-  bool operator==(const HighWaterMark&) const = default;
-};
-
 struct EtcdClientOptions {
   std::vector<std::string> endpoints;  ///< Client URLs, in order of preference.
   TransportCredentials credentials;
-  HighWaterMark high_water_mark;
   std::chrono::milliseconds timeout{5000};  ///< Of one method call, including its attempts on other members.
-  bool has_high_water_mark =
-      true;  ///< False for the client of one member, which may be damaged and replaced.
+  /// False for the client of one member, whose database may be damaged or replaced between two calls.
+  bool tracks_history = true;
 };
 
 class EtcdGateway;
 
-/// Thread-safe. Methods block for at most the timeout, and throw UnavailableError on any failure. They also
-/// throw it when etcd has another cluster ID or a lower revision than the high-water mark, because it has
-/// then lost writes.
+/// Thread-safe. Methods block for at most the timeout, and throw UnavailableError on any failure. A client
+/// uses only the generation that has answered its first call.
 ///
-/// From three voters on, a second member must confirm each result, except that of a monotonic get_key.
+/// From three voters on, a second member must confirm each result, except that of a monotonic get_key or a
+/// watch.
 class EtcdClient {
  public:
   explicit EtcdClient(EtcdClientOptions options);
@@ -191,15 +182,14 @@ class EtcdClient {
 
   /// Passes the changes under `prefix` from `start_revision` on to `callback`, whole revisions at a time.
   /// Returns when `callback` returns false, a stop is requested, the stream fails, the client changes
-  /// members, or a minute has passed. The result is false if `start_revision` has been compacted. Prefer
-  /// PrefixMirror.
-  bool watch_prefix(const std::string& prefix, Revision start_revision, const std::stop_token& stop_token,
+  /// members, a minute has passed, or `start_revision` has been compacted. Prefer PrefixMirror.
+  void watch_prefix(const std::string& prefix, Revision start_revision, const std::stop_token& stop_token,
                     const std::function<bool(std::vector<WatchEvent>)>& callback);
 
   /// That of the etcd which has answered this client's calls.
   Generation get_generation() const;
 
-  /// For the cluster module: endpoints, the high-water mark and administrative calls.
+  /// For the cluster module: endpoints and administrative calls.
   EtcdGateway& get_gateway() { return *gateway_; }
 
  private:

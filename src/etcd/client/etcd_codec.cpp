@@ -19,27 +19,17 @@ std::string compute_checksum(std::string_view key, std::string_view value) {
                      XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size())));
 }
 
+std::string encode_value(const std::string& key, const std::string& value) {
+  return encode_base64(value + compute_checksum(key, value));
+}
+
 json encode_operation(const Operation& operation) {
   json request = encode_range(operation);
   if (operation.is_read()) return {{"request_range", request}};
   if (operation.type != Operation::Type::kPut) return {{"request_delete_range", request}};
-  request["value"] = encode_base64(operation.value + compute_checksum(operation.key, operation.value));
+  request["value"] = encode_value(operation.key, operation.value);
   request["lease"] = std::to_string(operation.lease);
   return {{"request_put", request}};
-}
-
-json encode_condition(const Compare& condition) {
-  if (condition.target == Compare::Target::kLatestWrite) {
-    return {{"key", encode_base64(condition.key)},
-            {"range_end", encode_base64(condition.end_key)},
-            {"target", "MOD"},
-            {"result", "LESS"},
-            {"mod_revision", std::to_string(condition.expected_revision + 1)}};
-  }
-  const bool is_create = condition.target == Compare::Target::kCreateRevision;
-  return {{"key", encode_base64(condition.key)},
-          {"target", is_create ? "CREATE" : "MOD"},
-          {is_create ? "create_revision" : "mod_revision", std::to_string(condition.expected_revision)}};
 }
 
 std::vector<KeyValue> decode_entries(const json& entries) {
@@ -75,6 +65,24 @@ json encode_range(const Operation& operation) {
   }
   if (operation.is_count_only) request["count_only"] = true;
   return request;
+}
+
+json encode_condition(const Compare& condition) {
+  if (condition.target == Compare::Target::kLatestWrite) {
+    return {{"key", encode_base64(condition.key)},
+            {"range_end", encode_base64(condition.end_key)},
+            {"target", "MOD"},
+            {"result", "LESS"},
+            {"mod_revision", std::to_string(condition.expected_revision + 1)}};
+  }
+  const bool is_create = condition.target == Compare::Target::kCreateRevision;
+  return {{"key", encode_base64(condition.key)},
+          {"target", is_create ? "CREATE" : "MOD"},
+          {is_create ? "create_revision" : "mod_revision", std::to_string(condition.expected_revision)}};
+}
+
+json encode_value_condition(const std::string& key, const std::string& value) {
+  return {{"key", encode_base64(key)}, {"target", "VALUE"}, {"value", encode_value(key, value)}};
 }
 
 json encode_transaction(const Transaction& transaction) {

@@ -15,6 +15,9 @@ nlohmann::json encode_key(const std::string& key);
 nlohmann::json encode_prefix(const std::string& prefix);
 /// The keys that `operation` reads or writes.
 nlohmann::json encode_range(const Operation& operation);
+nlohmann::json encode_condition(const Compare& condition);
+/// Holds if `key` exists and has `value`.
+nlohmann::json encode_value_condition(const std::string& key, const std::string& value);
 nlohmann::json encode_transaction(const Transaction& transaction);
 /// A transaction with a put in the branch that never runs. It passes through the Raft log, and creates no
 /// revision.

@@ -23,11 +23,12 @@ constexpr std::size_t kMinVoterCountForConfirmation = 3;
 constexpr auto kWitnessTimeout = 700ms;
 constexpr auto kWitnessRetryInterval = 10s;
 constexpr auto kQueryTimeout = 1500ms;
-constexpr auto kQuorumStartTimeout = 20s;
+/// The attempts of about one call, which passes through all members.
+constexpr unsigned kMaxRegressionCount = 20;
 /// Status 429 of a member that lags in applying its log, and so proposes no request.
 constexpr std::string_view kOverloadMessage = "etcdserver: too many requests";
 
-/// Whether the revisions of `method` are those of RecoveryHistory. Maintenance uses etcd's own numbers.
+/// Whether the revisions of `method` are those of RevisionOffset. Maintenance uses etcd's own numbers.
 bool has_translated_revisions(std::string_view method) {
   return method == "kv/range" || method == "kv/txn" || method == "lease/grant";
 }
@@ -70,9 +71,8 @@ bool is_refusal(const PostResponse& response) {
 EtcdGateway::EtcdGateway(EtcdClientOptions options)
     : credentials_(std::move(options.credentials)),
       timeout_(options.timeout),
-      has_high_water_mark_(options.has_high_water_mark),
-      endpoints_(std::move(options.endpoints)),
-      high_water_mark_(options.high_water_mark) {}
+      tracks_history_(options.tracks_history),
+      endpoints_(std::move(options.endpoints)) {}
 
 json EtcdGateway::call_method(const std::string& method, const json& request, const CallOptions& options) {
   return call_member(method, request, options).body;
@@ -82,10 +82,10 @@ MemberReply EtcdGateway::call_member(const std::string& method, const json& requ
                                      const CallOptions& options) {
   const auto start_time = Clock::now();
   const auto deadline = start_time + options.timeout.value_or(timeout_);
-  const HighWaterMark mark = get_high_water_mark();
+  const Revision min_revision = seen_revision_;
   const bool is_translated = has_translated_revisions(method);
   PostRequest post{
-      .body = (is_translated ? get_recovery_history().translate_request(request) : request).dump(),
+      .body = (is_translated ? translate_request(request, !options.is_idempotent) : request).dump(),
       .requires_leader = options.requires_leader};
   auto attempt_timeout = options.attempt_timeout;
   for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
@@ -100,7 +100,7 @@ MemberReply EtcdGateway::call_member(const std::string& method, const json& requ
     const auto attempt_time = Clock::now();
     PostResponse response = post_request(endpoint, post);
     // Calls through the Raft log are also slow with a slow disk, which must not delay a renewal's failover.
-    if (response.status != 0 && options.revision_check != RevisionCheck::kWritesLost)
+    if (response.status != 0 && options.revision_check != RevisionCheck::kLinearizable)
       record_latency(Clock::now() - attempt_time);
     if (options.stop_token.stop_requested()) throw UnavailableError("the etcd call was stopped");
     std::optional<json> reply = response.status == 200 ? parse_reply(response.body) : std::nullopt;
@@ -109,11 +109,11 @@ MemberReply EtcdGateway::call_member(const std::string& method, const json& requ
       response.body =
           "the member does not show the history that this node has seen, as if there were no quorum";
     }
-    if (reply && accept_header(endpoint, *reply, mark, options.revision_check)) {
+    if (reply && accept_revision(*reply, min_revision, options.revision_check)) {
       confirm_endpoint(endpoint);
       return {std::move(*reply), endpoint, Clock::now() - attempt_time};
     }
-    const bool may_catch_up = reply && options.revision_check == RevisionCheck::kMemberLags &&
+    const bool may_catch_up = reply && options.revision_check == RevisionCheck::kMonotonic &&
                               Clock::now() < start_time + options.attempt_timeout;
     if (!may_catch_up && !is_refusal(response)) abandon_endpoint(endpoint);
     if (options.endpoint || is_refusal(response) ||
@@ -137,9 +137,7 @@ void EtcdGateway::stream_method(const std::string& method, const json& request,
     for (std::size_t end = body.find('\n'); end != std::string::npos; end = body.find('\n')) {
       std::optional<json> message = parse_reply(std::string_view(body).substr(0, end));
       body.erase(0, end + 1);
-      if (!message || !translate_reply(endpoint, *message) ||
-          !accept_header(endpoint, *message, get_high_water_mark(), RevisionCheck::kNone))
-        return false;
+      if (!message || !translate_reply(endpoint, *message)) return false;
       messages.push_back(std::move(*message));
     }
     if (!messages.empty() && !callback({std::move(messages), endpoint})) return false;
@@ -149,7 +147,7 @@ void EtcdGateway::stream_method(const std::string& method, const json& request,
   const PostResponse response =
       EtcdConnection(credentials_)
           .post_request({.url = fmt::format("{}/v3/{}", endpoint, method),
-                         .body = get_recovery_history().translate_request(request).dump(),
+                         .body = get_revision_offset().translate_request(request).dump(),
                          .timeout = timeout,
                          .on_progress = consume_lines});
   if (!response.was_sent && !stop_token.stop_requested()) abandon_endpoint(endpoint);
@@ -157,23 +155,26 @@ void EtcdGateway::stream_method(const std::string& method, const json& request,
 
 void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
                                 const std::function<bool(const CallOptions&)>& is_confirmed_by) {
-  if (get_endpoints().size() < kMinVoterCountForConfirmation) return raise_high_water_mark(revision);
-  if (Clock::now() < witness_retry_time_.load() && has_few_voters(reply.endpoint))
-    return raise_high_water_mark(revision);
+  const auto accept_reply = [&] {
+    lacks_witness_ = false;
+    record_revision(revision);
+  };
+  if (get_endpoints().size() < kMinVoterCountForConfirmation) return accept_reply();
+  if (Clock::now() < witness_retry_time_.load() && has_few_voters(reply.endpoint)) return accept_reply();
   const auto deadline = Clock::now() + timeout_;
   auto timeout = kWitnessTimeout + 2 * std::chrono::ceil<std::chrono::milliseconds>(reply.latency);
   std::string cause;
   do {
     bool is_contradicted = false;
     for (const std::string& witness : list_witnesses(reply.endpoint)) {
-      get_endpoint();  // Throws if the client is disabled.
+      get_endpoint();  // Throws if the calls are aborted.
       std::unique_lock lock(mutex_);
       witness_ = witness;
       lock.unlock();
       try {
         if (is_confirmed_by(
                 {.attempt_timeout = timeout, .timeout = 2 * timeout + timeout_, .endpoint = witness})) {
-          return raise_high_water_mark(revision);
+          return accept_reply();
         }
         is_contradicted = true;
       } catch (const UnavailableError& error) {
@@ -181,7 +182,7 @@ void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
         if (std::exchange(cause, error.what()).empty() && !is_contradicted &&
             has_few_voters(reply.endpoint)) {
           witness_retry_time_ = Clock::now() + kWitnessRetryInterval;
-          return raise_high_water_mark(revision);
+          return accept_reply();
         }
       }
       if (Clock::now() >= deadline) break;
@@ -215,36 +216,26 @@ std::vector<std::string> EtcdGateway::get_endpoints() const {
   return endpoints_;
 }
 
-HighWaterMark EtcdGateway::get_high_water_mark() const {
+void EtcdGateway::record_revision(Revision revision) {
   const std::lock_guard lock(mutex_);
-  return high_water_mark_;
+  if (tracks_history_) seen_revision_ = std::max(seen_revision_.load(), revision);
 }
 
-void EtcdGateway::raise_high_water_mark(Revision revision) {
-  lacks_witness_ = false;
+void EtcdGateway::require_history(EtcdHistory history) {
   const std::lock_guard lock(mutex_);
-  if (has_high_water_mark_) high_water_mark_.revision = std::max(high_water_mark_.revision, revision);
+  if (history != required_history_) checked_terms_.clear();
+  required_history_ = std::move(history);
 }
 
-void EtcdGateway::set_required_key(std::string key) {
+bool EtcdGateway::is_outdated() const {
   const std::lock_guard lock(mutex_);
-  required_key_ = std::move(key);
-}
-
-std::string EtcdGateway::get_required_key() const {
-  const std::lock_guard lock(mutex_);
-  return required_key_;
-}
-
-std::string EtcdGateway::get_regression() const {
-  const std::lock_guard lock(mutex_);
-  return regression_;
+  return regression_count_ >= kMaxRegressionCount ||
+         (revision_offset_ && revision_offset_->get_generation() < required_history_.generation);
 }
 
 std::string EtcdGateway::get_endpoint() const {
   const std::lock_guard lock(mutex_);
   if (is_aborted_) throw UnavailableError("the node is shutting down");
-  if (!regression_.empty()) throw UnavailableError(regression_);
   if (endpoints_.empty()) throw UnavailableError("no etcd member is known");
   return endpoints_.front();
 }
@@ -325,112 +316,66 @@ std::vector<std::string> EtcdGateway::list_witnesses(const std::string& excluded
   return witnesses;
 }
 
-RecoveryHistory EtcdGateway::get_recovery_history() const {
+RevisionOffset EtcdGateway::get_revision_offset() const {
   const std::lock_guard lock(mutex_);
-  return recovery_history_;
+  return revision_offset_.value_or(RevisionOffset());
 }
 
-/// A recovery starts a Raft term, so one read of the history for each member and term suffices. Returns false
-/// if that read fails, or the member has another history.
-bool EtcdGateway::translate_reply(const std::string& endpoint, json& reply) try {
-  const std::uint64_t member_id = get_integer(reply.at("header"), "member_id");
-  const std::uint64_t term = get_integer(reply.at("header"), "raft_term");
+json EtcdGateway::translate_request(const json& request, bool is_write) const {
   std::unique_lock lock(mutex_);
-  if (history_terms_[member_id] < term) {
-    lock.unlock();
-    const std::optional<json> record = query_member(endpoint, "kv/range", encode_key(kRecoveriesKey));
-    if (!record) return false;
-    const RecoveryHistory history(
-        record->contains("kvs") ? std::optional(decode_entry(record->at("kvs").at(0))) : std::nullopt);
-    if (!accept_history(endpoint, history)) return false;
-    lock.lock();
-    if (history.get_recovery_count() < recovery_history_.get_recovery_count()) return false;
-    recovery_history_ = history;
-    history_terms_[member_id] = term;
-  }
+  const std::optional<RevisionOffset> offset = revision_offset_;
   lock.unlock();
-  reply = get_recovery_history().translate_reply(std::move(reply));
+  json translated = offset.value_or(RevisionOffset()).translate_request(request);
+  // The check of the reply would come too late for a write.
+  if (is_write && offset && tracks_history_)
+    translated["compare"].push_back(offset->encode_generation_condition());
+  return translated;
+}
+
+/// Returns false if the member has another history, or does not show it.
+bool EtcdGateway::translate_reply(const std::string& endpoint, json& reply) {
+  const json& header = reply.at("header");
+  if (!check_member_history(endpoint, get_integer(header, "member_id"), get_integer(header, "raft_term")))
+    return false;
+  reply = get_revision_offset().translate_reply(std::move(reply));
+  return true;
+}
+
+/// A member that continues another history starts a Raft term, so one read for each member and term suffices.
+bool EtcdGateway::check_member_history(const std::string& endpoint, std::uint64_t member_id,
+                                       std::uint64_t term) try {
+  std::unique_lock lock(mutex_);
+  if (const auto checked = checked_terms_.find(member_id);
+      checked != checked_terms_.end() && checked->second == term)
+    return true;
+  lock.unlock();
+  std::optional<json> reply = query_member(
+      endpoint, "kv/txn",
+      encode_transaction(
+          {.on_success = {make_get(kStartRevisionsKey), make_get(kNonceKey), make_get(kMemberChangesKey)}}));
+  if (!reply) return false;
+  const auto entries = decode_transaction(*reply, 0).entries;
+  const RevisionOffset offset(entries.at(0), entries.at(1));
+  EtcdHistory history{offset.get_generation()};
+  for (const KeyValue& entry : entries.at(2)) history.member_changes = json::parse(entry.value);
+
+  lock.lock();
+  if (!history.contains(required_history_)) return false;
+  if (revision_offset_ && tracks_history_ && revision_offset_->get_generation() != history.generation)
+    return false;
+  revision_offset_ = offset;
+  checked_terms_[member_id] = term;
   return true;
 } catch (const DamagedMemberError&) {
   return false;
 }
 
-/// `mark` is from before the request.
-bool EtcdGateway::accept_header(const std::string& endpoint, const json& reply, HighWaterMark mark,
-                                RevisionCheck check) {
-  const json header = reply.value("header", json::object());
-  const std::uint64_t cluster_id = get_integer(header, "cluster_id");
-  const Revision revision = get_integer(header, "revision");
-  if (cluster_id == 0) return check == RevisionCheck::kNone;
-  const bool is_other_cluster = mark.cluster_id != 0 && mark.cluster_id != cluster_id;
-  if (is_other_cluster || (check == RevisionCheck::kWritesLost && revision < mark.revision)) {
-    const auto has_writes = [&](const std::string& witness) { return has_reached_mark(witness, mark); };
-    if (!is_regression_confirmed(endpoint, has_writes)) return false;
-    record_regression(fmt::format(
-        "it reports cluster {:x} at revision {}, but this node has seen cluster {:x} at revision {}",
-        cluster_id, revision, mark.cluster_id, mark.revision));
-  }
-  const std::lock_guard lock(mutex_);
-  if (has_high_water_mark_ && high_water_mark_.cluster_id == 0) high_water_mark_.cluster_id = cluster_id;
-  return check == RevisionCheck::kNone || revision >= mark.revision;
-}
-
-/// Returns whether the member's history has the writes of this client.
-bool EtcdGateway::accept_history(const std::string& endpoint, const RecoveryHistory& history) {
-  const bool is_expected_generation = history.get_current_generation() == generation_;
-  if (const Revision revision = get_high_water_mark().revision; history.is_discarded(revision)) {
-    if (!is_expected_generation) return false;
-    record_regression(
-        fmt::format("a recovery has discarded revision {}, which this node has seen", revision));
-  }
-  const std::optional<bool> has_key = has_required_key(endpoint);
-  if (has_key == false && is_expected_generation &&
-      is_regression_confirmed(endpoint, std::bind_front(&EtcdGateway::has_required_key, this)))
-    record_regression("it lacks the last registration of this node, and all that the node has seen since");
-  return has_key.value_or(false);
-}
-
-std::optional<bool> EtcdGateway::has_required_key(const std::string& endpoint) {
-  const std::string key = get_required_key();
-  if (key.empty()) return true;
-  const std::string end_key = key.substr(0, key.rfind('/') + 1) + '~';
-  const std::optional<json> reply =
-      query_member(endpoint, "kv/range", encode_range(make_get_range(key, end_key, 1)));
-  return reply ? std::optional(reply->contains("kvs")) : std::nullopt;
-}
-
-std::optional<bool> EtcdGateway::has_reached_mark(const std::string& endpoint, HighWaterMark mark) {
-  std::optional<json> reply = query_member(endpoint, "kv/txn", encode_barrier());
-  if (!reply || !translate_reply(endpoint, *reply)) return std::nullopt;
-  return get_integer(reply->at("header"), "cluster_id") == mark.cluster_id &&
-         get_revision(*reply) >= mark.revision;
-}
-
-/// The member at `endpoint` lacks writes. It is merely damaged if `has_writes` is true for another member.
-bool EtcdGateway::is_regression_confirmed(
-    const std::string& endpoint, const std::function<std::optional<bool>(const std::string&)>& has_writes) {
-  bool has_witness = false;
-  std::size_t silent_count = 0;
-  for (const std::string& witness : list_witnesses(endpoint)) {
-    const std::optional<bool> answer = has_writes(witness);
-    if (answer.value_or(false)) return false;
-    has_witness |= answer.has_value();
-    if (!answer) ++silent_count;
-  }
-  // A quorum that has the writes may be starting together with this node.
-  if (voter_count_ > 0 && 2 * silent_count > voter_count_ &&
-      Clock::now() < creation_time_ + kQuorumStartTimeout)
-    return false;
-  return has_witness || has_few_voters(endpoint);
-}
-
-void EtcdGateway::record_regression(const std::string& evidence) {
-  const std::string message = "etcd has lost writes: " + evidence;
-  std::unique_lock lock(mutex_);
-  const bool is_first = std::exchange(regression_, message).empty();
-  lock.unlock();
-  if (is_first) spdlog::critical(message);
-  throw UnavailableError(message);
+/// `min_revision` is from before the request.
+bool EtcdGateway::accept_revision(const json& reply, Revision min_revision, RevisionCheck check) {
+  if (check == RevisionCheck::kNone) return true;
+  const bool is_accepted = reply.contains("header") && get_revision(reply) >= min_revision;
+  if (check == RevisionCheck::kLinearizable) regression_count_ = is_accepted ? 0 : regression_count_ + 1;
+  return is_accepted;
 }
 
 }  // namespace dfamin

@@ -7,14 +7,16 @@
 #include <mutex>
 
 #include "base/clock.h"
+#include "config/etcd_history.h"
 #include "etcd/client/etcd_codec.h"
 #include "etcd/client/etcd_connection.h"
-#include "etcd/client/recovery_history.h"
+#include "etcd/client/revision_offset.h"
 
 namespace dfamin {
 
-/// What it means if a reply's revision is below the high-water mark.
-enum class RevisionCheck : std::uint8_t { kNone, kMemberLags, kWritesLost };
+/// Unless kNone, a reply is refused if its revision is below one that the client has seen. That is normal
+/// only for a monotonic read.
+enum class RevisionCheck : std::uint8_t { kNone, kMonotonic, kLinearizable };
 
 struct CallOptions {
   bool is_idempotent = true;  ///< If false, the call is repeated only when it certainly had no effect.
@@ -54,8 +56,8 @@ class EtcdGateway {
                      std::chrono::milliseconds timeout, const std::stop_token& stop_token,
                      const std::function<bool(MemberReply)>& callback);
 
-  /// Calls `is_confirmed_by` for other members than that of `reply` until it returns true, and then raises
-  /// the high-water mark to `revision`. Below three voters, no other member needs to answer. Throws
+  /// Calls `is_confirmed_by` for other members than that of `reply` until it returns true, and then records
+  /// `revision`. Below three voters, no other member needs to answer. Throws
   /// DamagedMemberError if those that answer contradict `reply`, and UnavailableError if none answers.
   void confirm_reply(const MemberReply& reply, Revision revision,
                      const std::function<bool(const CallOptions& witness)>& is_confirmed_by);
@@ -70,24 +72,18 @@ class EtcdGateway {
                      const std::vector<std::string>& departing_endpoints = {});
   /// From three voters on, no member's own claim that there are fewer spares it a confirmation.
   void set_voter_count(std::size_t voter_count) { voter_count_ = voter_count; }
-  /// That of the endpoints. A member of another generation that lacks writes is skipped, and proves no loss.
-  void set_generation(std::int64_t generation) { generation_ = generation; }
-  /// A member must have `key`, or a greater one with the same prefix up to the last slash. Unlike the
-  /// high-water mark, this detects a history that has forked and then reached a higher revision.
-  void set_required_key(std::string key);
-  std::string get_required_key() const;
+  /// From now on, a member whose history does not contain `history` is skipped.
+  void require_history(EtcdHistory history);
   /// The current member is first.
   std::vector<std::string> get_endpoints() const;
   /// Moves to the next member if `endpoint` is the current one.
   void abandon_endpoint(const std::string& endpoint);
-  Generation get_generation() const { return {get_recovery_history().get_current_generation()}; }
-  HighWaterMark get_high_water_mark() const;
-  /// Requires that two members have reached `revision`, or that there are fewer than three voters.
-  void raise_high_water_mark(Revision revision);
-  /// Empty unless etcd has lost writes that this client has seen. All calls then fail with this message.
-  std::string get_regression() const;
-  /// Disables the client for good, and throws UnavailableError.
-  [[noreturn]] void record_regression(const std::string& evidence);
+  Generation get_generation() const { return get_revision_offset().get_generation(); }
+  /// Later replies must have at least `revision`. See RevisionCheck.
+  void record_revision(Revision revision);
+  /// Whether this client has seen a history that etcd no longer has: that of an earlier generation, or
+  /// revisions which the members have lost. Only a new client can continue.
+  bool is_outdated() const;
 
   /// Makes running and later calls fail.
   void abort_calls() { is_aborted_ = true; }
@@ -105,39 +101,32 @@ class EtcdGateway {
                                              const nlohmann::json& request);
   bool has_few_voters(const std::string& endpoint);
   std::vector<std::string> list_witnesses(const std::string& excluded_endpoint) const;
-  RecoveryHistory get_recovery_history() const;
+  RevisionOffset get_revision_offset() const;
+  nlohmann::json translate_request(const nlohmann::json& request, bool is_write) const;
   bool translate_reply(const std::string& endpoint, nlohmann::json& reply);
-  bool accept_header(const std::string& endpoint, const nlohmann::json& reply, HighWaterMark mark,
-                     RevisionCheck check);
-  // These two return nothing if the member does not answer.
-  std::optional<bool> has_required_key(const std::string& endpoint);
-  std::optional<bool> has_reached_mark(const std::string& endpoint, HighWaterMark mark);
-  bool is_regression_confirmed(const std::string& endpoint,
-                               const std::function<std::optional<bool>(const std::string&)>& has_writes);
-  bool accept_history(const std::string& endpoint, const RecoveryHistory& history);
+  bool check_member_history(const std::string& endpoint, std::uint64_t member_id, std::uint64_t term);
+  bool accept_revision(const nlohmann::json& reply, Revision min_revision, RevisionCheck check);
 
   const TransportCredentials credentials_;
   const std::chrono::milliseconds timeout_;
-  const bool has_high_water_mark_;
-  const Clock::time_point creation_time_ = Clock::now();
+  const bool tracks_history_;
   std::atomic<bool> is_aborted_ = false;
   std::atomic<bool> lacks_witness_ = false;
   std::atomic<std::size_t> voter_count_ = 0;
-  std::atomic<std::int64_t> generation_ = 0;
+  std::atomic<Revision> seen_revision_ = 0;
+  std::atomic<unsigned> regression_count_ = 0;  // Of consecutive linearizable replies below seen_revision_.
   std::atomic<Clock::time_point>
       witness_retry_time_{};  // Until then, fewer than three voters use no witness.
 
   mutable std::mutex mutex_;            // Guards the members below.
   std::vector<std::string> endpoints_;  // The first is the current one.
   bool has_current_answered_ = false;
-  std::string witness_;  // The endpoint that was last asked for a confirmation.
-  RecoveryHistory recovery_history_;
-  std::map<std::uint64_t, std::uint64_t> history_terms_;  // By member ID, the Raft term of its last read.
+  std::string witness_;                            // The endpoint that was last asked for a confirmation.
+  std::optional<RevisionOffset> revision_offset_;  // Set by the first accepted reply.
+  EtcdHistory required_history_;
+  std::map<std::uint64_t, std::uint64_t> checked_terms_;  // By member ID. See check_member_history.
   std::list<PooledConnection> idle_connections_;          // The most recently used is first.
   Clock::duration mean_latency_{};  // A moving average over the answered requests that need no disk write.
-  HighWaterMark high_water_mark_;
-  std::string required_key_;
-  std::string regression_;  // Once set, every call fails with this message.
 };
 
 }  // namespace dfamin

@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kSynchronizationInterval = 30s;
 constexpr auto kRetryInterval = 100ms;
 
 }  // namespace
@@ -26,7 +25,7 @@ void PrefixMirror::follow_prefix(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const auto next_watch_time = Clock::now() + kRetryInterval;
     try {
-      if (Clock::now() >= next_synchronization_time_) synchronize_entries(stop_token);
+      synchronize_entries(stop_token);
       watch_entries(stop_token);
     } catch (const UnavailableError& error) {
       spdlog::debug("mirror of {}: {}", prefix_, error.what());
@@ -37,7 +36,8 @@ void PrefixMirror::follow_prefix(const std::stop_token& stop_token) {
   }
 }
 
-/// Does not rely on what watches have delivered, because etcd 3.4 can drop events.
+/// Does not rely on what watches have delivered, because etcd 3.4 can drop events. Precedes each watch, whose
+/// events no second member confirms, and so moves the client away from a member with a damaged revision.
 void PrefixMirror::synchronize_entries(const std::stop_token& stop_token) {
   try {
     etcd_.get_key(prefix_, Consistency::kMonotonic);  // Finds a member that answers, with short timeouts.
@@ -56,28 +56,25 @@ void PrefixMirror::synchronize_entries(const std::stop_token& stop_token) {
     entries_.clear();
   }
   for (const KeyValue& entry : result.entries) entries_[entry.key] = entry;
-  next_synchronization_time_ = Clock::now() + kSynchronizationInterval;
   const bool is_first_read = revision_ == 0;
   revision_ = synchronized_revision_ = result.revision;
   if (is_first_read || has_deletions || has_writes) callback_(entries_, revision_);
 }
 
 void PrefixMirror::watch_entries(const std::stop_token& stop_token) {
-  const bool has_history =
-      etcd_.watch_prefix(prefix_, revision_ + 1, stop_token, [&](const std::vector<WatchEvent>& events) {
-        if (events.front().entry.mod_revision <= revision_) return false;
-        for (const WatchEvent& event : events) {
-          if (event.is_deletion) {
-            entries_.erase(event.entry.key);
-          } else {
-            entries_[event.entry.key] = event.entry;
-          }
-        }
-        revision_ = events.back().entry.mod_revision;
-        callback_(entries_, revision_);
-        return true;
-      });
-  if (!has_history) next_synchronization_time_ = {};
+  etcd_.watch_prefix(prefix_, revision_ + 1, stop_token, [&](const std::vector<WatchEvent>& events) {
+    if (events.front().entry.mod_revision <= revision_) return false;
+    for (const WatchEvent& event : events) {
+      if (event.is_deletion) {
+        entries_.erase(event.entry.key);
+      } else {
+        entries_[event.entry.key] = event.entry;
+      }
+    }
+    revision_ = events.back().entry.mod_revision;
+    callback_(entries_, revision_);
+    return true;
+  });
 }
 
 }  // namespace dfamin

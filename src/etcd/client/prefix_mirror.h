@@ -4,13 +4,12 @@
 #include <string>
 #include <thread>
 
-#include "base/clock.h"
 #include "etcd/client/mirror_snapshot.h"
 
 namespace dfamin {
 
-/// Follows the keys under a prefix on a thread of its own: one range read, then a watch that resumes after
-/// failovers and compactions. Each change costs etcd a message per PrefixMirror, so only voters have one.
+/// Follows the keys under a prefix on a thread of its own: a read of the changes, then a watch of up to a
+/// minute, and so on. Each change costs etcd a message per PrefixMirror, so only voters have one.
 class PrefixMirror {
  public:
   using Entries = MirrorSnapshot::Entries;
@@ -33,7 +32,6 @@ class PrefixMirror {
   Entries entries_;  // Only thread_ uses this and the following members.
   Revision revision_ = 0;
   Revision synchronized_revision_ = 0;  // Of the last range read.
-  Clock::time_point next_synchronization_time_;
   std::jthread thread_;
 };
 

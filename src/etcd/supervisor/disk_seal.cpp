@@ -1,6 +1,5 @@
 #include "etcd/supervisor/disk_seal.h"
 
-#include <absl/time/clock.h>
 #include <sys/stat.h>
 
 #include "base/machine.h"
@@ -13,11 +12,6 @@ struct stat get_file_status(const std::filesystem::path& file) {
   struct stat status = {};
   stat(file.c_str(), &status);
   return status;
-}
-
-nlohmann::json get_file_identity(const std::filesystem::path& file) {
-  const struct stat status = get_file_status(file);
-  return {status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
 /// An incremental restore such as `rsync -a` skips the unchanged seal, but backdates the log that it
@@ -59,6 +53,11 @@ void write_seal(const NodeFiles& files, const std::string& boot_id) {
 
 }  // namespace
 
+nlohmann::json get_file_identity(const std::filesystem::path& file) {
+  const struct stat status = get_file_status(file);
+  return {status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
 DiskState inspect_seal(const NodeFiles& files) {
   const std::optional<nlohmann::json> recorded = read_state_file(files.seal_identity);
   const bool has_log_end = recorded && !recorded->value("log_end", nlohmann::json()).is_null();
@@ -92,31 +91,6 @@ void record_log_end(const NodeFiles& files) {
   if (!recorded || !is_seal_unchanged(files, *recorded)) return;
   (*recorded)["log_end"] = describe_log_end(files);
   write_state_file(files.seal_identity, *recorded);
-}
-
-void record_recovery_request(const NodeFiles& files) {
-  write_file_atomically(files.etcd_recovery_marker, "");
-  const File log_file(find_newest_log_file(files.etcd_directory), O_RDWR);
-  std::filesystem::last_write_time(log_file.get_path(),
-                                   std::filesystem::last_write_time(files.etcd_recovery_marker));
-  log_file.sync_to_disk();
-  const nlohmann::json state = read_state_file(files.state).value_or(nlohmann::json::object());
-  const std::int64_t known_time = state.value("voters", VoterList{}).last_use_time;
-  write_state_file(files.recovery_marker,
-                   VoterList{.last_use_time = std::max(absl::ToUnixMillis(absl::Now()), known_time + 1)});
-}
-
-std::int64_t read_recovery_request_time(const NodeFiles& files) {
-  const std::optional<VoterList> request = read_state_record<VoterList>(files.recovery_marker);
-  return request ? request->last_use_time : absl::ToUnixMillis(absl::Now());
-}
-
-bool is_recovery_requested(const NodeFiles& files) {
-  if (!std::filesystem::exists(files.recovery_marker) || !std::filesystem::exists(files.etcd_recovery_marker))
-    return false;
-  const std::filesystem::path log_file = find_newest_log_file(files.etcd_directory);
-  return !is_backdated(log_file) || std::filesystem::last_write_time(log_file) >=
-                                        std::filesystem::last_write_time(files.etcd_recovery_marker);
 }
 
 void revoke_seal(const NodeFiles& files) {

@@ -13,6 +13,9 @@
 
 namespace dfamin {
 
+/// The inode number and the change time of `file`, which no copy has.
+nlohmann::json get_file_identity(const std::filesystem::path& file);
+
 /// Returns kIntact, kRebooted or kReplaced. A replaced directory stays so until it is sealed again.
 DiskState inspect_seal(const NodeFiles& files);
 
@@ -27,13 +30,6 @@ void renew_seal(const NodeFiles& files, std::uint64_t min_index);
 
 /// Requires that the member has stopped, and starts again only after inspect_seal.
 void record_log_end(const NodeFiles& files);
-
-/// Records the operator's request for a recovery from the present log of the stopped member.
-void record_recovery_request(const NodeFiles& files);
-/// False once the log has been restored, even by a tool that keeps the other files of its directory.
-bool is_recovery_requested(const NodeFiles& files);
-/// As a VoterList::last_use_time. The other voters may have gone on between the request and the next start.
-std::int64_t read_recovery_request_time(const NodeFiles& files);
 
 /// Makes every existing copy of the etcd directory, and the original, count as replaced.
 void revoke_seal(const NodeFiles& files);

@@ -61,20 +61,21 @@ std::string format_initial_cluster(const std::vector<EtcdMember>& members) {
   return fmt::format("--initial-cluster={}", fmt::join(assignments, ","));
 }
 
-NodeAddress get_recovery_address(NodeAddress address) {
+NodeAddress get_import_address(NodeAddress address) {
   std::swap(address.etcd_client_port, address.etcd_peer_port);
   return address;
 }
 
 std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config,
-                                           bool is_recovery) {
-  NodeAddress listen_address = is_recovery ? get_recovery_address(config.address) : config.address;
+                                           bool is_import) {
+  NodeAddress listen_address = is_import ? get_import_address(config.address) : config.address;
   listen_address.host =
       config.listen_host == kAllAddresses ? "0.0.0.0" : config.listen_host;  // Go adds IPv6.
+  const NodeFiles files(config);
   std::vector<std::string> arguments{
       program.path,
       "--name=" + get_member_name(config.address.get_etcd_peer_url()),
-      "--data-dir=" + NodeFiles(config).etcd_directory.string(),
+      "--data-dir=" + (is_import ? files.import_directory : files.etcd_directory).string(),
       "--listen-client-urls=" + listen_address.get_etcd_client_url(),
       "--listen-peer-urls=" + listen_address.get_etcd_peer_url(),
       "--advertise-client-urls=" + config.address.get_etcd_client_url(),
@@ -86,7 +87,7 @@ std::vector<std::string> make_etcd_command(const EtcdProgram& program, const Nod
       // The check refuses a learner while any voter is down. plan_member_removal protects the quorum instead.
       "--strict-reconfig-check=false",
       "--auto-compaction-retention=5m",
-      fmt::format("--snapshot-count={}", kEtcdSnapshotEntryCount),
+      "--snapshot-count=10000",
       "--max-wals=2",
       fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
       fmt::format("--max-txn-ops={}", 2 * kMaxTransactionOperations),

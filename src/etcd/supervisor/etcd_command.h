@@ -6,9 +6,6 @@
 
 namespace dfamin {
 
-/// The log entries between two snapshots of a member.
-inline constexpr std::uint64_t kEtcdSnapshotEntryCount = 10000;
-
 struct EtcdProgram {
   std::filesystem::path path;
   unsigned minor_version = 0;  ///< The major version is 3.
@@ -17,13 +14,14 @@ struct EtcdProgram {
 /// Throws InvalidInputError if `etcd_binary` is missing, or is not an etcd of a usable version.
 EtcdProgram find_etcd_program(const std::filesystem::path& etcd_binary);
 
-/// Returns the path and the arguments that every start of the node's member needs.
+/// Returns the path and the arguments that every start of the node's member needs. With `is_import`, the
+/// member uses NodeFiles::import_directory and get_import_address.
 std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config,
-                                           bool is_recovery = false);
+                                           bool is_import = false);
 
-/// Where a member listens until its recovery is recorded. The two etcd ports are swapped, so that no other
+/// Where a new etcd listens until a rebuild has filled it. The two etcd ports are swapped, so that no other
 /// node can use it.
-NodeAddress get_recovery_address(NodeAddress address);
+NodeAddress get_import_address(NodeAddress address);
 
 /// Returns the argument that lists `members`, for a start with an empty directory.
 std::string format_initial_cluster(const std::vector<EtcdMember>& members);

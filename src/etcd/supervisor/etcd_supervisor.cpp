@@ -7,7 +7,6 @@
 #include "etcd/client/etcd_gateway.h"
 #include "etcd/client/mirror_snapshot.h"
 #include "etcd/supervisor/disk_seal.h"
-#include "etcd/supervisor/leader_check.h"
 
 namespace dfamin {
 namespace {
@@ -29,6 +28,7 @@ constexpr auto kVoteTimeout = 10s;
 constexpr auto kElectionTimeout = 10s;
 /// A member stays stopped for as long again, so that no other starts on an outdated report.
 constexpr auto kYieldDuration = 5s;
+constexpr auto kDamageReportDuration = 5s;
 /// Two rounds of voter discovery, in which the nodes of a later membership contact this one.
 constexpr auto kDiscoveryDuration = 5s;
 
@@ -37,23 +37,11 @@ bool is_local_cluster(const NodeConfig& config) {
   return config.address.host.starts_with("127.") && config.address.host.ends_with(".1");
 }
 
-bool is_gated(const VoterReport& report) {
-  return report.disk == DiskState::kRebooted || report.disk == DiskState::kReplaced;
-}
-
 /// Whether `action` would be the same if all known voters had been rolled back to before a `cluster add`.
 bool may_predate_growth(const MemberAction& action, const MemberObservation& observation) {
   if (action.kind == MemberAction::kBootstrap) return action.bootstrap_token.empty();
   return action.kind == MemberAction::kRestart && observation.self.disk != DiskState::kIntact &&
          std::ranges::count(observation.peers, DiskState::kIntact, &VoterReport::disk) == 0;
-}
-
-/// Whether the earlier voters may have gone on. They would exit when the recovered member answers them.
-bool may_be_abandoned_recovery(const MemberAction& action, const MemberObservation& observation) {
-  // During its recovery, the node may have received the membership of the earlier voters.
-  const std::int64_t generation = get_generation(observation.self.recorded_voters.revision);
-  return action.kind == MemberAction::kRestart && generation != 0 &&
-         generation != observation.cluster.generation;
 }
 
 }  // namespace
@@ -64,7 +52,7 @@ EtcdSupervisor::EtcdSupervisor(const SupervisorContext& context, Transport& tran
       local_etcd_({.endpoints = {context.config.address.get_etcd_client_url()},
                    .credentials = context.config.credentials,
                    .timeout = kLocalTimeout,
-                   .has_high_water_mark = false}),
+                   .tracks_history = false}),
       transport_(transport),
       member_(context.config, context.incarnation, transport,
               std::bind_front(&EtcdSupervisor::complete_report, this)),
@@ -93,14 +81,20 @@ EtcdSupervisor::~EtcdSupervisor() {
   }
 }
 
+void EtcdSupervisor::replace_database(Generation generation,
+                                      const std::function<void(EtcdClient&)>& import_records) {
+  const std::lock_guard lock(mutex_);
+  member_.replace_database(generation, import_records);
+  status_ = {};
+  next_check_time_ = Clock::time_point::max();
+}
+
 void EtcdSupervisor::complete_report(VoterReport& report) const {
   report.recorded_voters = context_.get_latest_voters();
   report.is_yielding = Clock::now() < yield_deadline_.load();
   report.is_connected = context_.get_cluster_state().is_connected;
   report.is_vote_overdue = Clock::now() > vote_time_.load() + kVoteTimeout;
   report.is_damaged = is_damaged_;
-  report.is_copy_refused = !report.is_running && Clock::now() < contradiction_expiry_time_.load();
-  report.regression = context_.etcd.get_gateway().get_regression();
 }
 
 /// Returns true if the member must be neither started nor called.
@@ -114,7 +108,7 @@ bool EtcdSupervisor::handle_requests() {
   requests_.handle_request(MemberRequest::kConfirmVoters, [this] { member_.confirm_voters(); });
   requests_.handle_request(MemberRequest::kYield, [&] {
     // Two members that differ can elect a leader, but their nodes get no lease until a third one starts.
-    if (!self.is_running || is_recovering_ || self.has_leader) return;
+    if (!self.is_running || self.has_leader) return;
     member_.stop_process();
     member_.record_leader(false);
     member_.mark_rebooted();
@@ -167,7 +161,11 @@ void EtcdSupervisor::supervise_member() {
     next_check_time_ = Clock::now() + std::min(exit_count_++, 20U) * kCheckInterval;
     return;
   }
-  if (std::filesystem::exists(files_.superseded_marker)) member_.discard_member();
+  if (member_.is_superseded(context_.get_generation())) {
+    member_.erase_directory();
+    is_damaged_ = false;
+    spdlog::info("event=etcd_member_erased: the cluster continues with another etcd");
+  }
   if (handle_requests()) return;
   const VoterReport self = member_.get_report();
   if (self.has_leader || !self.is_connected || !context_.get_cluster_state().is_desired_voter)
@@ -175,60 +173,17 @@ void EtcdSupervisor::supervise_member() {
   const absl::Cleanup clear_request = [&] {
     if (self.is_bootstrap_requested) member_.clear_bootstrap_request();
   };
-  if (self.is_running) return is_recovering_ ? finish_recovery() : monitor_member(self);
-  is_recovering_ = false;
+  if (self.is_running) return monitor_member(self);
   next_scrub_time_ = {};
   unanswered_count_.reset();
   start_wait_time_ = Clock::now();
   status_ = {};
-  MemberObservation observation = observe_member(self);
-  if (self.disk != DiskState::kEmpty && !observation.is_recovery_requested) {
-    // The report of an intact member may date from the start of its last process.
-    const RaftLogSummary log =
-        self.disk == DiskState::kIntact ? read_raft_log(files_.etcd_directory) : self.log;
-    require_undamaged_leader(observation, log.position);
-  }
-  if (is_gated(self) && Clock::now() < witness_deadline_) prepare_witness_start(observation);
+  const MemberObservation observation = observe_member(self);
   if (!resolve_missing_leader(observation)) start_member(observation);
 }
 
-/// Throws UnavailableError if the leader could send a damaged database. See check_leader_database for
-/// `position`.
-void EtcdSupervisor::require_undamaged_leader(const MemberObservation& observation,
-                                              std::optional<LogPosition> position) {
-  const VoterReport& self = observation.self;
-  const std::vector<KnownMember> members = list_possible_members(self, observation.peers);
-  const LeaderCheck check = check_leader_database(
-      context_.config.credentials, members,
-      is_gated(self) ? observation.peers : member_.collect_peer_reports(members), position);
-  if (check.contradiction_count == 1 && !position && is_gated(self) && !is_damaged_) {
-    witness_deadline_ = Clock::now() + (2 + yield_request_count_) * kElectionTimeout;
-    throw UnavailableError("two etcd databases differ, so it keeps its own, which can decide between them");
-  }
-  if (check.is_confirmed) contradiction_expiry_time_ = Clock::time_point();
-  if (check.contradiction_count > 0) contradiction_expiry_time_ = Clock::now() + kScrubInterval;
-  if (Clock::now() < contradiction_expiry_time_.load())
-    throw UnavailableError(
-        "the database of etcd's leader, which it would copy, differs from that of a voter");
-}
-
-/// A directory that may be out of date starts only through the gate. So the voters count as having no quorum,
-/// until one of them has yielded.
-void EtcdSupervisor::prepare_witness_start(MemberObservation& observation) {
-  std::vector<NodeId> node_ids;
-  observation.cluster.is_connected = false;
-  for (VoterReport& peer : observation.peers) {
-    peer.is_connected = false;
-    node_ids.push_back(peer.node_id);
-  }
-  send_member_request(transport_, node_ids, MemberRequest::kExpectYield);
-}
-
 MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
-  MemberObservation observation{.self = self,
-                                .exit_count = exit_count_,
-                                .is_damaged = is_damaged_,
-                                .is_recovery_requested = is_recovery_requested(files_)};
+  MemberObservation observation{.self = self, .exit_count = exit_count_, .is_damaged = is_damaged_};
   if (self.disk == DiskState::kEmpty) {
     if (may_bootstrap_ && std::ranges::count(context_.config.initial_voters, self.node_id) > 0) {
       observation.bootstrap_members = context_.config.initial_voters;
@@ -254,9 +209,8 @@ MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
 
 void EtcdSupervisor::start_member(const MemberObservation& observation) {
   const MemberAction action = choose_member_action(observation);
-  if (Clock::now() < discovery_deadline_ &&
-      (may_be_abandoned_recovery(action, observation) ||
-       (!is_local_cluster(context_.config) && may_predate_growth(action, observation))))
+  if (Clock::now() < discovery_deadline_ && !is_local_cluster(context_.config) &&
+      may_predate_growth(action, observation))
     return log_wait_reason("it first listens for nodes that know later voters");
   const auto& [kind, reason, token] = action;
   if (kind == MemberAction::kStayOut || kind == MemberAction::kBootstrap ||
@@ -271,16 +225,10 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
       if (may_predate_growth(action, observation) && !std::exchange(has_raised_term_, true))
         raise_raft_term(files_.etcd_directory);
       return member_.restart_process();
-    case MemberAction::kRestartAlone:
-      spdlog::warn("restarting etcd with this node as the only voter, as the operator requested");
-      is_recovering_ = true;
-      return member_.start_recovery();
     case MemberAction::kLeave:
-      require_undamaged_leader(observation, std::nullopt);
       leave_cluster();
       return spdlog::info("removed this node's etcd member: {}", reason);
     case MemberAction::kJoin:
-      require_undamaged_leader(observation, std::nullopt);
       return join_cluster();
     case MemberAction::kBootstrap:
       if (!token.empty()) return member_.start_as_bootstrap_member(token, {});
@@ -288,32 +236,12 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
   }
 }
 
-/// A later check restarts the member on its usual ports.
-void EtcdSupervisor::finish_recovery() {
-  EtcdClient member({.endpoints = {get_recovery_address(context_.config.address).get_etcd_client_url()},
-                     .credentials = context_.config.credentials,
-                     .has_high_water_mark = false});
-  context_.prepare_recovery(member);
-  context_.replace_voters({.revision = record_recovery(member, context_.get_latest_voters().revision),
-                           .addresses = {context_.config.address},
-                           .last_use_time = read_recovery_request_time(files_)});
-  const std::uint64_t member_id = fetch_member_status(member).member_id;
-  member_.stop_process();
-  member_.record_members({{context_.config.address, member_id}});
-  member_.mark_intact();
-  std::filesystem::remove(files_.recovery_marker);
-  sync_directory(context_.config.runtime_directory);
-  std::filesystem::remove(files_.etcd_recovery_marker);
-  next_check_time_ = Clock::now();
-  discovery_deadline_ = next_check_time_ + kDiscoveryDuration;
-}
-
 void EtcdSupervisor::join_cluster() {
   leave_cluster();
   next_check_time_ = Clock::now() + kCheckInterval;
   const std::vector<EtcdMember> members =
       add_learner(context_.etcd, context_.config.address.get_etcd_peer_url());
-  member_.start_as_learner(members);
+  member_.start_as_learner(members, context_.etcd.get_generation());
   is_joining_ = true;
   record_member_list(members);
   spdlog::info("joining etcd as a learner");
@@ -353,8 +281,7 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   gate_wait_start_time_.reset();
   // A member that cannot campaign, such as a learner, never forgets its last leader.
   member_.record_leader(status.leader_id != 0 && !status.is_learner &&
-                        context_.get_cluster_state().is_connected &&
-                        !requests_.handle_request(MemberRequest::kExpectYield, [] {}));
+                        context_.get_cluster_state().is_connected);
   // A learner that has its log can vote, although it may serve no client for another 7 s.
   if (status.leader_id != 0) is_joining_ = status.is_learner;
   if (const RaftLogSummary log = member_.get_report().log; is_joining_ && log.position.index > 0) {
@@ -393,22 +320,29 @@ void EtcdSupervisor::scrub_database() {
                 is_database_damaged(local_etcd_, context_.etcd, kScrubbedPrefix);
   scrub_attempt_count_ = 0;
   next_scrub_time_ = Clock::now() + kScrubInterval;
-  if (is_damaged_) {
-    spdlog::error("the database of this node's etcd member is damaged; replacing the member");
-    write_file_atomically(files_.damage_marker, "");
-  } else {
-    std::filesystem::remove(files_.damage_marker);
-  }
+  if (!is_damaged_) return;
+  damage_time_ = Clock::now();
+  spdlog::error("the database of this node's etcd member is damaged; replacing the member");
 }
 
 /// Its Raft log is intact, so it votes while the quorum needs it. As the leader, it could send its database.
+/// If it has done so, the damaged members are replaced one at a time.
 void EtcdSupervisor::stop_damaged_member(const VoterReport& self) {
   std::vector<VoterReport> voters = member_.collect_peer_reports(self.members);
-  std::erase_if(voters, [](const VoterReport& peer) { return !peer.has_leader || peer.is_damaged; });
-  if (2 * std::ssize(voters) > std::ranges::count(self.members, false, &KnownMember::is_learner))
-    return member_.stop_process();
-  if (status_.leader_id == status_.member_id && !voters.empty())
-    transfer_leadership(local_etcd_, voters.front().log.member_id);
+  std::erase_if(voters, std::not_fn(&VoterReport::has_leader));
+  const auto intact_voter = std::ranges::find(voters, false, &VoterReport::is_damaged);
+  if (intact_voter == voters.end()) return;
+  if (status_.leader_id == status_.member_id)
+    return transfer_leadership(local_etcd_, intact_voter->log.member_id);
+  // A damaged peer that still counts on this member's vote has stopped by then.
+  const bool is_damage_known = Clock::now() > damage_time_ + kDamageReportDuration;
+  const auto keeps_voting = [&](const VoterReport& peer) {
+    return !peer.is_damaged ||
+           (is_damage_known && peer.node_id > self.node_id && peer.log.member_id != status_.leader_id);
+  };
+  if (2 * std::ranges::count_if(voters, keeps_voting) >
+      std::ranges::count(self.members, false, &KnownMember::is_learner))
+    member_.stop_process();
 }
 
 /// The node renews its lease through other members, so nobody else would notice the missing vote. The next

@@ -16,8 +16,7 @@ struct SupervisorContext {
   std::function<ClusterState()> get_cluster_state;
   std::function<std::optional<NodeAddress>(const std::string& peer_url)> find_member_address;
   std::function<VoterList()> get_latest_voters;
-  std::function<void(VoterList)> replace_voters;             ///< Durably, after a recovery.
-  std::function<void(EtcdClient& member)> prepare_recovery;  ///< Precedes record_recovery.
+  std::function<Generation()> get_generation;  ///< The latest one that the node has heard of.
 };
 
 /// Carries out choose_member_action while this node's etcd member is stopped, and monitors it while it runs.
@@ -32,16 +31,16 @@ class EtcdSupervisor {
   /// For a hung disk, on which the member would give its outdated member list to every learner. Thread-safe.
   void kill_member() { member_.kill_process(); }
 
+  /// See LocalMember::replace_database. Afterwards this supervisor starts no member. Thread-safe.
+  void replace_database(Generation generation, const std::function<void(EtcdClient&)>& import_records);
+
  private:
   void supervise_member();
   void complete_report(VoterReport& report) const;
   bool handle_requests();
   bool resolve_missing_leader(const MemberObservation& observation);
   MemberObservation observe_member(const VoterReport& self);
-  void require_undamaged_leader(const MemberObservation& observation, std::optional<LogPosition> position);
-  void prepare_witness_start(MemberObservation& observation);
   void start_member(const MemberObservation& observation);
-  void finish_recovery();
   void join_cluster();
   void leave_cluster();
   std::uint64_t confirm_member_id();
@@ -62,18 +61,16 @@ class EtcdSupervisor {
   std::atomic<bool> is_damaged_ = false;
   std::atomic<Clock::time_point> vote_time_ = Clock::now();  // When the member last had or needed no vote.
   std::atomic<Clock::time_point> yield_deadline_{};          // Zero unless the member has yielded.
-  // Until then, a leader check without answers fails too.
-  std::atomic<Clock::time_point> contradiction_expiry_time_{};
 
-  std::mutex mutex_;  // Guards the members below, against the destructor.
+  std::mutex mutex_;  // Guards the members below, against the destructor and replace_database.
   LocalMember member_;
   Clock::time_point discovery_deadline_;
   Clock::time_point next_check_time_;
   Clock::time_point next_scrub_time_;
+  Clock::time_point damage_time_;
   int scrub_attempt_count_ = 0;
   bool may_bootstrap_ = true;
   bool has_raised_term_ = false;
-  bool is_recovering_ = false;
   bool is_joining_ = false;
   unsigned exit_count_ = 0;
   std::optional<unsigned> unanswered_count_;  // Of consecutive checks; unset until one is answered.
@@ -82,7 +79,6 @@ class EtcdSupervisor {
   std::uint64_t leader_id_ = 0;
   MemberStatus status_;  // Of the latest check; empty if that was not answered.
   std::optional<Clock::time_point> gate_wait_start_time_;
-  Clock::time_point witness_deadline_;  // Until then, the member tries to start instead of rejoining.
   int yield_request_count_ = 0;
   bool has_yielded_intact_ = false;
   std::string wait_reason_;

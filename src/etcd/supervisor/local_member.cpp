@@ -1,8 +1,10 @@
 #include "etcd/supervisor/local_member.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "base/machine.h"
+#include "etcd/client/revision_offset.h"
 #include "etcd/supervisor/disk_seal.h"
 #include "net/rpc.h"
 
@@ -15,6 +17,7 @@ namespace {
 constexpr MethodId kGetVoterReportMethod = 201;
 constexpr MethodId kRequestBootstrapMethod = 203;
 constexpr unsigned kMaxEtcdThreadCount = 4;
+constexpr std::chrono::seconds kImportCallTimeout{20};
 
 struct MembersFile {
   std::vector<KnownMember> members;
@@ -48,18 +51,6 @@ std::vector<KnownMember> get_initial_members(const NodeConfig& config) {
   return members;
 }
 
-bool is_stored_member_learner(const NodeFiles& files) {
-  const RaftLogSummary log = read_raft_log(files.etcd_directory);
-  const auto stored = read_state_record<MembersFile>(files.members);
-  if (log.has_promotion) return false;
-  // The first log file has all the entries that the member has received.
-  if (!stored)
-    return find_newest_log_file(files.etcd_directory).stem() == "0000000000000000-0000000000000000";
-  return std::ranges::any_of(stored->members, [&](const KnownMember& member) {
-    return member.member_id == log.member_id && member.is_learner;
-  });
-}
-
 LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport,
                          std::function<void(VoterReport&)> complete_report)
     : config_(config),
@@ -67,12 +58,11 @@ LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Tr
       program_(find_etcd_program(config.etcd_binary)),
       transport_(transport),
       complete_report_(std::move(complete_report)),
+      generation_(read_state_record<Generation>(files_.member_generation).value_or(Generation{})),
       report_{.node_id = config.address.id,
               .incarnation = incarnation,
               .log = read_raft_log(files_.etcd_directory)} {
-  // A start of the member would make a request valid again that a restore has cancelled.
-  if (!is_recovery_requested(files_) && std::filesystem::remove(files_.recovery_marker))
-    sync_directory(config.runtime_directory);
+  std::filesystem::remove_all(files_.import_directory);
   if (std::filesystem::exists(files_.superseded_marker)) report_.log = {};
   if (report_.log.position.index == 0) {
     revoke_seal(files_);
@@ -108,7 +98,6 @@ VoterReport LocalMember::get_report() const {
   VoterReport report = report_;
   lock.unlock();
   report.is_bootstrap_requested = is_bootstrap_requested_;
-  if (report.is_running) report.snapshot = find_snapshot_position(files_.etcd_directory);
   complete_report_(report);
   report.has_joined = report.recorded_voters.revision > 0 || has_formation_record(config_) ||
                       std::filesystem::exists(files_.state);
@@ -133,7 +122,7 @@ std::vector<VoterReport> LocalMember::collect_peer_reports(const std::vector<Kno
 
 void LocalMember::start_as_bootstrap_member(const std::string& token,
                                             const std::vector<VoterReport>& counted_peers) {
-  create_directory();
+  create_directory({});
   update_report([&](VoterReport& report) {
     report.bootstrap_token = token;
     for (const VoterReport& peer : counted_peers) report.bootstrap_incarnations.push_back(peer.incarnation);
@@ -146,8 +135,8 @@ void LocalMember::start_as_bootstrap_member(const std::string& token,
       {format_initial_cluster(members), "--initial-cluster-state=new", "--initial-cluster-token=" + token});
 }
 
-void LocalMember::start_as_learner(const std::vector<EtcdMember>& members) {
-  create_directory();
+void LocalMember::start_as_learner(const std::vector<EtcdMember>& members, Generation generation) {
+  create_directory(generation);
   start_process({format_initial_cluster(members), "--initial-cluster-state=existing"});
 }
 
@@ -156,9 +145,41 @@ void LocalMember::restart_process() {
   start_process({"--initial-cluster-state=existing"});
 }
 
-void LocalMember::start_recovery() {
-  commit_raft_log(files_.etcd_directory);
-  start_process({"--initial-cluster-state=existing", "--force-new-cluster"}, /*is_recovery=*/true);
+void LocalMember::replace_database(Generation generation,
+                                   const std::function<void(EtcdClient&)>& import_records) {
+  namespace fs = std::filesystem;
+  kill_process();  // A leader would first try to hand over.
+  stop_process();
+  const absl::Cleanup remove_import = [this] {
+    stop_process();
+    std::error_code error;
+    fs::remove_all(files_.import_directory, error);
+  };
+  create_private_directory(files_.import_directory);
+  start_process({format_initial_cluster({{.peer_url = config_.address.get_etcd_peer_url()}}),
+                 "--initial-cluster-state=new", fmt::format("--initial-cluster-token={}", generation.nonce)},
+                /*is_import=*/true);
+  const EtcdClientOptions options{.endpoints = {get_import_address(config_.address).get_etcd_client_url()},
+                                  .credentials = config_.credentials,
+                                  .timeout = kImportCallTimeout};
+  EtcdClient first_client(options);
+  confirm_quorum(first_client);
+  first_client.commit_transaction({.on_success = make_generation_writes(generation)});
+  EtcdClient etcd(options);
+  import_records(etcd);
+  const std::uint64_t member_id = fetch_member_status(etcd).member_id;
+  stop_process();
+
+  const std::vector<KnownMember> members{{config_.address, member_id}};
+  write_state_file(files_.import_directory / files_.members.filename(), MembersFile{members});
+  write_state_file(files_.import_directory / files_.member_generation.filename(), generation);
+  erase_directory();
+  fs::rename(files_.import_directory, files_.etcd_directory);
+  sync_directory(config_.data_directory);
+  generation_ = generation;
+  update_report([&](VoterReport& report) { report.members = members; });
+  record_leader(false);
+  mark_intact();
 }
 
 void LocalMember::kill_process() {
@@ -184,16 +205,19 @@ bool LocalMember::reap_process() {
   return true;
 }
 
-void LocalMember::discard_member() {
+bool LocalMember::is_superseded(Generation generation) const {
+  // The directories of the recoveries of release 0.4.0 record no generation.
+  return std::filesystem::exists(files_.superseded_marker) ||
+         (generation.nonce != 0 && generation > generation_ &&
+          std::filesystem::exists(files_.etcd_directory));
+}
+
+void LocalMember::erase_directory() {
   kill_process();  // A leader would first try to hand over.
   stop_process();
   revoke_seal(files_);
   update_report(
       [](VoterReport& report) { report = {.node_id = report.node_id, .incarnation = report.incarnation}; });
-}
-
-void LocalMember::erase_directory() {
-  discard_member();
   std::filesystem::remove_all(files_.etcd_directory);
 }
 
@@ -232,25 +256,23 @@ void LocalMember::record_members(const std::vector<KnownMember>& members) {
   write_state_file(files_.members, MembersFile{members, previous.bootstrap_token});
 }
 
-void LocalMember::create_directory() {
+void LocalMember::create_directory(Generation generation) {
   erase_directory();
   create_private_directory(files_.etcd_directory);
+  if (generation.nonce != 0) write_state_file(files_.member_generation, generation);
+  generation_ = generation;
   mark_intact();
 }
 
-void LocalMember::start_process(std::vector<std::string> extra_arguments, bool is_recovery) {
-  std::vector<std::string> arguments = make_etcd_command(program_, config_, is_recovery);
+void LocalMember::start_process(std::vector<std::string> extra_arguments, bool is_import) {
+  std::vector<std::string> arguments = make_etcd_command(program_, config_, is_import);
   std::ranges::move(extra_arguments, std::back_inserter(arguments));
-  const LogPosition start_snapshot = find_snapshot_position(files_.etcd_directory);
   const std::lock_guard lock(process_mutex_);
   // ETCD_* variables of the operator's shell must not reach etcd. More Go threads would only spin.
   process_.emplace(arguments,
                    std::vector<std::string>{fmt::format(
                        "GOMAXPROCS={}", std::min(kMaxEtcdThreadCount, get_available_core_count()))});
-  update_report([&](VoterReport& report) {
-    report.is_running = true;
-    report.start_snapshot = start_snapshot;
-  });
+  update_report([](VoterReport& report) { report.is_running = true; });
 }
 
 void LocalMember::update_report(const std::function<void(VoterReport&)>& change) {

@@ -13,9 +13,6 @@ namespace dfamin {
 
 inline constexpr std::chrono::milliseconds kReportTimeout{1500};
 
-/// Whether the stopped member has not yet learned of its promotion to a voter.
-bool is_stored_member_learner(const NodeFiles& files);
-
 /// A node's etcd member: its process, its directory, and the report that peers can ask for.
 /// Calls must not overlap. The process dies with the thread that started it.
 class LocalMember {
@@ -31,21 +28,22 @@ class LocalMember {
 
   /// Starts with a new directory as one of the initial voters. `token` determines all IDs of the new cluster.
   void start_as_bootstrap_member(const std::string& token, const std::vector<VoterReport>& counted_peers);
-  /// Starts with a new directory, after add_learner has returned `members`.
-  void start_as_learner(const std::vector<EtcdMember>& members);
+  /// Starts with a new directory, after add_learner has returned the `members` of `generation`.
+  void start_as_learner(const std::vector<EtcdMember>& members, Generation generation);
   /// Starts from the existing directory.
   void restart_process();
-  /// Likewise, but drops all other members from the configuration, and listens on get_recovery_address.
-  void start_recovery();
+  /// Stops the process, and replaces the directory by that of a new etcd with this one member, to which
+  /// `import_records` has written. Keeps the directory if that throws.
+  void replace_database(Generation generation, const std::function<void(EtcdClient&)>& import_records);
   void stop_process();
   /// May overlap other calls, and does not block. No effect while the process is being started or stopped.
   void kill_process();
   /// Returns true once, after the process has exited by itself.
   bool reap_process();
 
-  /// Stops the process and reports an empty directory, but keeps the files.
-  void discard_member();
-  /// Requires that the process is stopped.
+  /// Whether the directory belongs to a fork, or precedes the rebuild of `generation`.
+  bool is_superseded(Generation generation) const;
+  /// Kills the process if it runs.
   void erase_directory();
   /// Declares that the member has caught up with a quorum.
   void mark_intact();
@@ -59,8 +57,8 @@ class LocalMember {
 
  private:
   DiskState inspect_disk() const;
-  void create_directory();
-  void start_process(std::vector<std::string> extra_arguments, bool is_recovery = false);
+  void create_directory(Generation generation);
+  void start_process(std::vector<std::string> extra_arguments, bool is_import = false);
   void update_report(const std::function<void(VoterReport&)>& change);
 
   const NodeConfig& config_;
@@ -68,6 +66,7 @@ class LocalMember {
   const EtcdProgram program_;
   Transport& transport_;
   const std::function<void(VoterReport&)> complete_report_;
+  Generation generation_;     // Of the directory.
   std::mutex process_mutex_;  // Guards process_.
   std::optional<ChildProcess> process_;
   std::atomic<bool> is_bootstrap_requested_ = false;

@@ -68,7 +68,6 @@ MemberAction choose_member_action(const MemberObservation& observation) {
   const VoterReport& self = observation.self;
   if (observation.is_damaged) return {kLeave, "its database is damaged"};
   if (self.disk == DiskState::kEmpty) return choose_empty_member_action(observation);
-  if (observation.is_recovery_requested) return {kRestartAlone};
   if (self.disk == DiskState::kIntact) {
     if (!observation.confirmed_member_id) return {kRestart};
     if (observation.confirmed_member_id != self.log.member_id)

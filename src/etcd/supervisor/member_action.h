@@ -17,7 +17,6 @@ struct ClusterState {
   bool is_desired_voter = false;
   bool has_lost_voter = false;  ///< One that is down, and that the coordinator is about to remove.
   bool is_removed = false;      ///< This node is, so it may reach a quorum without being connected.
-  std::int64_t generation = 0;  ///< Of the membership that the node has received, or 0.
 };
 
 struct MemberObservation {
@@ -28,12 +27,11 @@ struct MemberObservation {
   std::optional<std::uint64_t> confirmed_member_id;  ///< By a quorum; 0 if it has no member on this node.
   unsigned exit_count = 0;                           ///< Since the member last had a leader.
   bool is_damaged = false;
-  bool is_recovery_requested = false;
 };
 
 struct MemberAction {
   /// kLeave, kJoin and kBootstrap erase the directory; the first two only once a quorum has confirmed it.
-  enum Kind : std::uint8_t { kWait, kStayOut, kRestart, kRestartAlone, kLeave, kJoin, kBootstrap };
+  enum Kind : std::uint8_t { kWait, kStayOut, kRestart, kLeave, kJoin, kBootstrap };
   Kind kind = kWait;
   std::string reason;           ///< Of kWait and kLeave.
   std::string bootstrap_token;  ///< Empty if this node generates it.

@@ -15,7 +15,6 @@ enum class MemberRequest : std::uint8_t {
   kYield,           ///< See list_voters_to_stop.
   kStopForRemoval,  ///< etcd 3.4 panics if a removed member gets a request.
   kExpectRemoval,   ///< The quorum needs the member until then, so it only gets no more requests.
-  kExpectYield,     ///< Two members differ. This one reports no leader, so that a third can pass the gate.
 };
 
 /// A request expires after seconds unless its sender repeats it. Thread-safe.

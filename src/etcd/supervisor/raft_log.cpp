@@ -4,8 +4,6 @@
 #include "etcd/supervisor/raft_log.h"
 
 #include <absl/random/random.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <isa-l/crc.h>
 
 #include <array>
@@ -23,10 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kLengthBits = 56;
-constexpr std::uint64_t kConfigurationEntry = 1;
-constexpr std::uint64_t kAddVoterChange = 0;
-constexpr std::uint64_t kRemoveMemberChange = 1;
-constexpr std::uint64_t kRecoveryTermIncrement = 1 << 20;
 constexpr std::uint64_t kMinTermIncrement = 64;
 constexpr std::uint64_t kMaxTermIncrement = 4096;
 
@@ -93,13 +87,7 @@ bool apply_record(protozero::data_view encoded, std::uint32_t& checksum, RaftLog
   checksum = type == kChecksum ? record.integers[2] : extend_checksum(checksum, record.bytes);
   if (checksum != record.integers[2]) return false;
 
-  const auto [fields, data] = parse_message(record.bytes);
-  if (type == kEntry && fields[3] <= summary.removal_index) summary.removal_index = 0;
-  if (type == kEntry && fields[1] == kConfigurationEntry) {
-    const auto change = parse_message(data).integers;
-    summary.has_promotion |= change[2] == kAddVoterChange && change[3] == summary.member_id;
-    if (change[2] == kRemoveMemberChange && change[3] == summary.member_id) summary.removal_index = fields[3];
-  }
+  const auto fields = parse_message(record.bytes).integers;
   if (type == kMetadata) summary.member_id = fields[1];
   // An entry replaces all earlier ones from its index on.
   if (type == kEntry) summary.position = {.term = fields[2], .index = fields[3]};
@@ -144,12 +132,6 @@ LogEnd find_log_end(const File& file) {
   return end;
 }
 
-void append_state(const File& file, const LogEnd& end) {
-  const std::string frame = encode_state_frame(end.state, end.checksum);
-  file.write_at(end.offset, std::as_bytes(std::span(frame)));
-  file.sync_to_disk();
-}
-
 }  // namespace
 
 RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
@@ -169,31 +151,6 @@ RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
   return summary;
 }
 
-LogPosition find_snapshot_position(const fs::path& etcd_directory) {
-  LogPosition newest;
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(etcd_directory / "member/snap", error)) {
-    // The name is TERM-INDEX.snap.
-    const std::pair<std::string, std::string> fields = absl::StrSplit(entry.path().stem().string(), '-');
-    LogPosition position;
-    if (entry.path().extension() == ".snap" && absl::SimpleHexAtoi(fields.first, &position.term) &&
-        absl::SimpleHexAtoi(fields.second, &position.index))
-      newest = std::max(newest, position);
-  }
-  return newest;
-}
-
-void commit_raft_log(const fs::path& etcd_directory) {
-  const LogPosition position = read_raft_log(etcd_directory).position;
-  const File file(find_newest_log_file(etcd_directory), O_RDWR);
-  LogEnd end = find_log_end(file);
-  if (end.offset == 0) return;
-  end.state.integers[1] = std::max(end.state.integers[1], position.term) + kRecoveryTermIncrement;
-  end.state.integers[3] = position.index;
-  fs::resize_file(file.get_path(), end.offset);  // Drops a torn record.
-  append_state(file, end);
-}
-
 void raise_raft_term(const fs::path& etcd_directory) {
   const File file(find_newest_log_file(etcd_directory), O_RDWR);
   LogEnd end = find_log_end(file);
@@ -204,7 +161,9 @@ void raise_raft_term(const fs::path& etcd_directory) {
   // Only etcd can tell a torn record from damage.
   if (end.state.integers[1] == 0 || tail != decltype(tail){}) return;
   end.state.integers[1] += absl::Uniform(absl::BitGen(), kMinTermIncrement, kMaxTermIncrement);
-  append_state(file, end);
+  const std::string frame = encode_state_frame(end.state, end.checksum);
+  file.write_at(end.offset, std::as_bytes(std::span(frame)));
+  file.sync_to_disk();
 }
 
 fs::path find_newest_log_file(const fs::path& etcd_directory) {

@@ -20,20 +20,10 @@ struct LogPosition {
 struct RaftLogSummary {
   std::uint64_t member_id = 0;  ///< 0 if there is no readable log.
   LogPosition position;
-  bool has_promotion = false;       ///< An entry of the newest file makes this member a voter.
-  std::uint64_t removal_index = 0;  ///< Of an entry of that file that removes this member, or 0.
 };
 
 /// Ignores a torn or damaged record and the rest of its file. etcd may be running.
 RaftLogSummary read_raft_log(const std::filesystem::path& etcd_directory);
-
-/// Returns the last entry of the newest snapshot, or zeros if there is none. etcd may be running.
-LogPosition find_snapshot_position(const std::filesystem::path& etcd_directory);
-
-/// Marks all entries of a stopped member as committed. `--force-new-cluster` drops those after the recorded
-/// commit index, which a crash leaves behind the database; new members would then replay another history.
-/// Also raises the term, so that no discarded log has a greater LogPosition than the recovered ones.
-void commit_raft_log(const std::filesystem::path& etcd_directory);
 
 /// Raises the term of a stopped member by a random step, unless its log ends in a torn record. If the log was
 /// rolled back, a leader of the later history then cannot take the new entries for its own, and append to

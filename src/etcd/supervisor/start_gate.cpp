@@ -98,7 +98,7 @@ std::vector<KnownMember> list_possible_members(const VoterReport& self,
   std::vector<KnownMember> members = find_newest_report(self, peers).members;
   const VoterList* recorded = &self.recorded_voters;
   for (const VoterReport& peer : peers) {
-    if (peer.recorded_voters.revision > recorded->revision) recorded = &peer.recorded_voters;
+    if (peer.recorded_voters.supersedes(*recorded)) recorded = &peer.recorded_voters;
   }
   for (const NodeAddress& address : recorded->addresses) {
     std::erase_if(members,

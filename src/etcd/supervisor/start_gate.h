@@ -8,17 +8,11 @@
 #include <string>
 #include <vector>
 
+#include "config/disk_state.h"
 #include "config/formation_record.h"
 #include "etcd/supervisor/raft_log.h"
 
 namespace dfamin {
-
-enum class DiskState : std::uint8_t {
-  kEmpty,     ///< There is no usable Raft log.
-  kReplaced,  ///< The log is a copy of unknown age.
-  kRebooted,  ///< The log looks intact, but the whole disk may have been rolled back.
-  kIntact,
-};
 
 struct KnownMember {
   NodeAddress address;
@@ -53,10 +47,6 @@ struct VoterReport {
   bool is_connected = false;         ///< The node holds its lease.
   bool is_vote_overdue = false;      ///< The node reaches a quorum, but its member has long been outside it.
   bool is_damaged = false;           ///< The member's database differs from those of the others.
-  std::string regression;            ///< See EtcdGateway::get_regression.
-  LogPosition snapshot;              ///< The newest one of the running member.
-  LogPosition start_snapshot;        ///< The newest one at the member's start. It loads no earlier entry.
-  bool is_copy_refused = false;      ///< The member stays stopped, because it could copy a damaged database.
 };
 
 /// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.

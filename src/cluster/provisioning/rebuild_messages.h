@@ -1,0 +1,30 @@
+// The calls between `cluster recover` and the nodes. See RebuildService.
+#pragma once
+
+#include "config/generation.h"
+#include "config/node_config.h"
+
+namespace dfamin {
+
+inline constexpr MethodId kRebuildStatusMethod = 220;  ///< Empty request to RebuildStatus.
+inline constexpr MethodId kStartRebuildMethod = 221;   ///< RebuildRequest to its error, or an empty string.
+
+/// Idempotent, so its sender repeats it until it gets an error or sees a later generation.
+struct RebuildRequest {
+  std::uint64_t id = 0;
+  Generation generation;  ///< The request is fulfilled by any later one.
+  std::vector<NodeAddress> nodes;
+  /// How long to wait for more nodes, before the rebuild is refused or accepts a loss.
+  std::chrono::seconds wait_time{};
+  bool accepts_data_loss = false;
+  bool no_disk_rollback = false;
+};
+
+struct RebuildStatus {
+  Generation generation;      ///< Of the etcd that the node uses, or waits for.
+  bool is_published = false;  ///< The node has stored a completed publication of that generation.
+  bool is_member = false;     ///< By the node's own store.
+  bool is_rebuilding = false;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,25 @@
+// Identifies what an etcd database descends from, and so orders the databases that a cluster has had.
+#pragma once
+
+#include "config/generation.h"
+#include "config/member_changes.h"
+
+namespace dfamin {
+
+struct EtcdHistory {
+  Generation generation;
+  MemberChanges member_changes;
+
+  /// Whether this history equals or continues `other`. A rebuild continues all earlier generations.
+  bool contains(const EtcdHistory& other) const {
+    return generation == other.generation ? member_changes.contains(other.member_changes)
+                                          : generation > other.generation;
+  }
+
+  bool operator==(const EtcdHistory&) const = default;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Generation, counter, nonce)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdHistory, generation, member_changes)
+
+}  // namespace dfamin

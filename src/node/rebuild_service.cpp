@@ -1,0 +1,217 @@
+#include "node/rebuild_service.h"
+
+#include <absl/random/random.h>
+
+#include <boost/asio/post.hpp>
+
+#include "cluster/membership/records.h"
+#include "cluster/provisioning/recovery.h"
+#include "node/rebuild_import.h"
+#include "storage/loss_model.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr MethodId kStoreQueryMethod = 222;
+constexpr MethodId kListAddressesMethod = 223;  ///< Known node IDs to the addresses of the others.
+
+constexpr auto kSealCheckInterval = 200ms;
+constexpr auto kReportCallTimeout = 3s;
+constexpr auto kPageCallTimeout = 30s;
+constexpr int kMaxRetryPauseMilliseconds = 1000;
+constexpr int kMaxInterruptionCount = 10;
+/// The operator starts the other nodes after this one.
+constexpr auto kStartWaitTime = 20s;
+
+}  // namespace
+
+RebuildService::RebuildService(const NodeConfig& config, Transport& transport, Membership& membership,
+                               RecordStore& store)
+    : config_(config),
+      transport_(transport),
+      membership_(membership),
+      store_(store),
+      seal_(config, store),
+      seal_task_("sealing the record store", kSealCheckInterval,
+                 [this] {
+                   if (has_current_publication()) seal_.mark_intact();
+                 }),
+      rebuild_task_("rebuilding etcd", 1h, [this] { run_requested_rebuild(); }) {
+  serve_store_calls<StoreQuery>(kStoreQueryMethod, [this](const StoreQuery& query) {
+    return answer_store_query(store_, query, membership_.get_incarnation(), seal_.get_disk_state());
+  });
+  serve_store_calls<std::set<NodeId>>(kListAddressesMethod,
+                                      std::bind_front(&RebuildService::list_stored_addresses, this));
+  serve_store_calls(kRebuildStatusMethod, [this] { return get_status(); });
+  serve_calls<RebuildRequest>(transport, kStartRebuildMethod,
+                              std::bind_front(&RebuildService::request_rebuild, this));
+  if (is_rebuild_requested(config)) {
+    request_rebuild({.generation = membership.get_history().generation,
+                     .nodes = config.seeds,
+                     .wait_time = kStartWaitTime,
+                     .accepts_data_loss = true});
+  } else {
+    clear_rebuild_request(config);  // Another restore could bring back the second marker.
+  }
+}
+
+RebuildService::~RebuildService() {
+  stop_source_.request_stop();
+  for (const MethodId method :
+       {kStoreQueryMethod, kListAddressesMethod, kRebuildStatusMethod, kStartRebuildMethod})
+    transport_.unregister_handler(method);
+  store_thread_.join();
+}
+
+std::string RebuildService::request_rebuild(const RebuildRequest& request) {
+  const std::lock_guard lock(mutex_);
+  if (const auto error = errors_.find(request.id); error != errors_.end()) return error->second;
+  if (!request_ && !is_fulfilled(request)) {
+    request_ = request;
+    rebuild_task_.request_run();
+  }
+  return {};
+}
+
+/// Like serve_calls, but `compute_reply` may wait for the disk.
+template <typename... Request>
+void RebuildService::serve_store_calls(MethodId method, auto compute_reply) {
+  transport_.register_handler(
+      method, [=, this](NodeId, [[maybe_unused]] const Bytes& request, const Responder& responder) {
+        boost::asio::post(store_thread_,
+                          [=, call = std::bind_front(compute_reply, decode_message<Request>(request)...)] {
+                            try {
+                              responder.send_reply(encode_message(call()));
+                            } catch (const std::exception& error) {
+                              responder.send_error(error.what());
+                            }
+                          });
+      });
+}
+
+/// Such a publication has the registration of this process. A deposed coordinator could send an older one.
+bool RebuildService::has_current_publication() const {
+  const auto view = membership_.get_view();
+  const auto self = view->nodes.find(config_.address.id);
+  return !membership_.needs_restart() && self != view->nodes.end() && self->second.alive &&
+         store_.get_published_revision() >= self->second.registration_revision;
+}
+
+RebuildStatus RebuildService::get_status() {
+  const MemberList members =
+      store_.read_content([](const StoreContent& content) { return content.records.get_members(); });
+  const Generation generation = membership_.get_history().generation;
+  const bool is_published = members.generation == generation && has_current_publication();
+  const std::lock_guard lock(mutex_);
+  return {generation, is_published, members.members.contains(config_.address.id), request_.has_value()};
+}
+
+std::vector<NodeAddress> RebuildService::list_stored_addresses(const std::set<NodeId>& excluded_nodes) {
+  return store_.read_content([&](const StoreContent& content) {
+    std::vector<NodeAddress> addresses;
+    for (const auto& [key, value] : content.records.get_cluster_record().entries) {
+      if (key.starts_with(kNodePrefix) && !excluded_nodes.contains(parse_node_key(key)))
+        addresses.push_back(nlohmann::json::parse(value).get<NodeInfo>().address);
+    }
+    return addresses;
+  });
+}
+
+void RebuildService::run_requested_rebuild() {
+  std::unique_lock lock(mutex_);
+  const std::optional<RebuildRequest> request = request_;
+  lock.unlock();
+  if (!request) return;
+  std::string error_message;
+  try {
+    run_rebuild(*request);
+  } catch (const std::exception& error) {
+    spdlog::error("event=rebuild_failed: {}", error.what());
+    error_message = error.what();
+  }
+  if (is_fulfilled(*request) || !error_message.empty()) clear_rebuild_request(config_);
+  lock.lock();
+  if (!error_message.empty()) errors_[request->id] = error_message;
+  request_.reset();
+}
+
+bool RebuildService::is_fulfilled(const RebuildRequest& request) const {
+  return membership_.get_history().generation > request.generation;
+}
+
+void RebuildService::run_rebuild(const RebuildRequest& request) {
+  spdlog::info("event=rebuild_started");
+  const auto deadline = Clock::now() + request.wait_time;
+  absl::BitGen random;
+  for (int interruption_count = 0; !is_fulfilled(request) && !stop_source_.stop_requested();) {
+    const bool is_last_attempt = Clock::now() >= deadline;
+    try {
+      const std::set<NodeId> nodes = find_nodes(request);
+      const RebuiltRecords records = collect_records(
+          nodes,
+          {.min_counter =
+               std::max(request.generation, membership_.get_latest_voters().history.generation).counter,
+           .nonce = absl::Uniform<std::uint64_t>(random, 1, std::numeric_limits<std::uint64_t>::max()),
+           .count_possible_rollbacks =
+               [&](std::size_t member_count) {
+                 return request.no_disk_rollback ? 0 : storage::count_tolerated_losses(member_count);
+               },
+           .accepts_data_loss = request.accepts_data_loss && is_last_attempt});
+      const MemberList& members = records.members;
+      membership_.replace_etcd(
+          {members.generation, members.changes}, {nodes.begin(), nodes.end()},
+          [&](EtcdClient& etcd) { import_records(etcd, records, config_.program_version); });
+      return spdlog::info("event=rebuild_finished generation={} record_count={} accepted_data_loss={}",
+                          members.generation.counter, records.jobs.size(), records.may_have_lost_records);
+    } catch (const RebuildRefusedError&) {
+      if (is_last_attempt) throw;
+    } catch (const UnavailableError& error) {
+      if (stop_source_.stop_requested()) return;
+      if (++interruption_count == kMaxInterruptionCount) throw;
+      spdlog::warn("the rebuild starts again: {}", error.what());
+    }
+    // A random pause lets one of several concurrent rebuilds finish.
+    sleep_until(Clock::now() + (1 + interruption_count) * std::chrono::milliseconds(absl::Uniform(
+                                                              random, 0, kMaxRetryPauseMilliseconds)),
+                stop_source_.get_token());
+  }
+}
+
+/// The operator's directory, and this node's store, may lack later nodes.
+std::set<NodeId> RebuildService::find_nodes(const RebuildRequest& request) {
+  std::set<NodeId> nodes;
+  std::vector<NodeAddress> addresses = request.nodes;
+  addresses.push_back(config_.address);
+  while (!addresses.empty()) {
+    std::vector<NodeId> new_nodes;
+    for (const NodeAddress& address : std::exchange(addresses, {})) {
+      if (!nodes.insert(address.id).second) continue;
+      transport_.set_peer_address(address.id, address.get_peer_address());
+      new_nodes.push_back(address.id);
+    }
+    for (const auto& [node, reply] : call_peers<std::vector<NodeAddress>>(
+             transport_, new_nodes, kListAddressesMethod, encode_message(nodes), kReportCallTimeout))
+      addresses.insert(addresses.end(), reply.begin(), reply.end());
+  }
+  return nodes;
+}
+
+RebuiltRecords RebuildService::collect_records(const std::set<NodeId>& nodes, RebuildOptions options) {
+  Rebuild rebuild(nodes, std::move(options));
+  while (!rebuild.get_result()) {
+    if (stop_source_.stop_requested()) throw UnavailableError("the node is shutting down");
+    std::map<NodeId, std::future<Bytes>> calls;
+    for (const auto& [node, query] : rebuild.get_queries()) {
+      const bool is_page = query.kind == StoreQuery::kClusterRecords || query.kind == StoreQuery::kJobs;
+      calls[node] =
+          transport_.call_method(node, is_page ? Lane::kBulk : Lane::kControl, kStoreQueryMethod,
+                                 encode_message(query), is_page ? kPageCallTimeout : kReportCallTimeout);
+    }
+    rebuild.finish_step(collect_replies<StoreReport>(std::move(calls)));
+  }
+  return *rebuild.get_result();
+}
+
+}  // namespace dfamin

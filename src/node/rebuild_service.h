@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "base/periodic_task.h"
+#include "cluster/membership/membership.h"
+#include "cluster/provisioning/rebuild_messages.h"
+#include "node/store_seal.h"
+#include "records/rebuild.h"
+
+namespace dfamin {
+
+/// Answers the queries of any node's Rebuild from this node's store, and runs the rebuilds that are requested
+/// of this node. A rebuild ends with Membership::needs_restart on all nodes.
+class RebuildService {
+ public:
+  /// Must precede the first publication to `store`.
+  RebuildService(const NodeConfig& config, Transport& transport, Membership& membership, RecordStore& store);
+  ~RebuildService();
+
+  /// Starts the rebuild unless one runs or has fulfilled `request`. Returns the error with which `request`
+  /// has failed, or an empty string. Does not block. Thread-safe.
+  std::string request_rebuild(const RebuildRequest& request);
+
+ private:
+  template <typename... Request>
+  void serve_store_calls(MethodId method, auto compute_reply);
+  bool has_current_publication() const;
+  RebuildStatus get_status();
+  std::vector<NodeAddress> list_stored_addresses(const std::set<NodeId>& excluded_nodes);
+
+  void run_requested_rebuild();
+  bool is_fulfilled(const RebuildRequest& request) const;
+  void run_rebuild(const RebuildRequest& request);
+  std::set<NodeId> find_nodes(const RebuildRequest& request);
+  RebuiltRecords collect_records(const std::set<NodeId>& nodes, RebuildOptions options);
+
+  const NodeConfig& config_;
+  Transport& transport_;
+  Membership& membership_;
+  RecordStore& store_;
+  StoreSeal seal_;
+  std::stop_source stop_source_;
+  std::mutex mutex_;  // Guards the next two members.
+  std::optional<RebuildRequest> request_;
+  std::map<std::uint64_t, std::string> errors_;  // By the ID of the request.
+  boost::asio::thread_pool store_thread_{1};
+  PeriodicTask seal_task_;
+  PeriodicTask rebuild_task_;
+};
+
+}  // namespace dfamin

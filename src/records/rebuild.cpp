@@ -1,0 +1,232 @@
+#include "records/rebuild.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "records/record_database.h"
+
+namespace dfamin {
+namespace {
+
+using Reports = std::map<NodeId, StoreReport>;
+
+std::set<NodeId> list_nodes(const Reports& reports) {
+  std::set<NodeId> nodes;
+  for (const auto& [node, report] : reports) nodes.insert(node);
+  return nodes;
+}
+
+/// Returns a list that no other one follows. Only forks have several: the one with the most changes is likely
+/// to locate the segments of the others, and the one with the most jobs leaves the fewest to adopt.
+MemberList choose_member_list(const Reports& reports) {
+  std::vector<const MemberList*> lists;
+  for (const StoreReport& report : std::views::values(reports)) {
+    if (std::ranges::none_of(lists, [&](const MemberList* list) { return *list == report.members; }))
+      lists.push_back(&report.members);
+  }
+  const auto get_rank = [](const StoreReport& report) {
+    return std::pair(report.members.changes.count, report.job_count);
+  };
+  const StoreReport* chosen = nullptr;
+  for (const StoreReport& report : std::views::values(reports)) {
+    const bool is_followed = std::ranges::any_of(lists, [&](const MemberList* list) {
+      const ListRelation relation = compare_member_lists(report.members, *list);
+      return relation == ListRelation::kNewer || relation == ListRelation::kNewerByChange;
+    });
+    if (!report.members.members.empty() && !is_followed &&
+        (chosen == nullptr || get_rank(report) > get_rank(*chosen)))
+      chosen = &report;
+  }
+  if (chosen == nullptr) {
+    throw RebuildRefusedError(
+        "no node that answers has stored records. If the cluster last worked with release 0.4.0 or an "
+        "earlier one, recover it with that release, and upgrade it afterwards");
+  }
+  return chosen->members;
+}
+
+std::optional<std::string> find_list_risk(const std::set<NodeId>& members, const Reports& reports,
+                                          const RebuildOptions& options) {
+  std::vector<NodeId> silent_nodes;
+  std::vector<NodeId> replaced_nodes;
+  std::vector<NodeId> rebooted_nodes;
+  for (const NodeId node : members) {
+    const auto report = reports.find(node);
+    if (report == reports.end()) {
+      silent_nodes.push_back(node);
+    } else if (report->second.disk != DiskState::kIntact) {
+      (report->second.disk == DiskState::kRebooted ? rebooted_nodes : replaced_nodes).push_back(node);
+    }
+  }
+  const std::size_t rollback_count =
+      std::min(rebooted_nodes.size(), options.count_possible_rollbacks(members.size()));
+  const std::size_t majority = members.size() / 2 + 1;
+  if (silent_nodes.empty() || (members.size() - silent_nodes.size() >= majority &&
+                               silent_nodes.size() + replaced_nodes.size() + rollback_count < majority))
+    return std::nullopt;
+  std::string risk = fmt::format("of the {} members, the nodes [{}] do not answer", members.size(),
+                                 fmt::join(silent_nodes, ", "));
+  if (!replaced_nodes.empty())
+    risk += fmt::format(", the nodes [{}] have an emptied or restored data directory",
+                        fmt::join(replaced_nodes, ", "));
+  if (rollback_count > 0)
+    risk += fmt::format(", the nodes [{}] have rebooted, which can hide the rollback of a disk",
+                        fmt::join(rebooted_nodes, ", "));
+  return risk + ". The latest records may be only on the silent ones: start them, or pass " +
+         (rollback_count > 0 ? "--no-disk-rollback or " : "") + "--accept-data-loss";
+}
+
+/// Of the jobs that share a name, the one that has come furthest keeps it.
+void make_names_distinct(std::vector<StoredJob>& jobs) {
+  std::ranges::sort(jobs, std::greater(), [](const StoredJob& job) {
+    return std::tie(job.header.generation, job.header.stage, job.header.revision, job.header.id);
+  });
+  std::set<std::string> names;
+  for (StoredJob& job : jobs) {
+    JobHeader& header = job.header;
+    if (header.stage != RecordStage::kDeleted && !names.insert(header.name).second)
+      names.insert(header.name = make_recovered_name(header.name, header.id));
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> find_loss_risk(const MemberList& members, const Reports& reports,
+                                          const RebuildOptions& options) {
+  if (std::ranges::none_of(reports, [](const auto& entry) { return entry.second.state.is_complete; }))
+    return "no node that answers has all records of a completed publication: start more nodes, or pass "
+           "--accept-data-loss";
+  const std::optional<std::string> risk = find_list_risk(members.members, reports, options);
+  return risk ? risk : find_list_risk(members.previous_members, reports, options);
+}
+
+Rebuild::Rebuild(const std::set<NodeId>& nodes, RebuildOptions options) : options_(std::move(options)) {
+  for (const NodeId node : nodes) queries_[node] = {};
+}
+
+void Rebuild::finish_step(Reports reports) {
+  switch (step_) {
+    case Step::kSurvey:
+      return finish_survey(reports);
+    case Step::kPromise:
+      return finish_promises(std::move(reports));
+    case Step::kClusterRecords:
+      return merge_cluster_records(reports);
+    case Step::kJobs:
+      return merge_jobs(std::move(reports));
+    case Step::kConfirm:
+      return finish_confirmation(std::move(reports));
+  }
+}
+
+void Rebuild::finish_survey(const Reports& reports) {
+  members_ = choose_member_list(reports);
+  check_loss_risk(reports);
+  std::int64_t counter = options_.min_counter;
+  for (const auto& [node, report] : reports) counter = std::max(counter, report.state.promise.counter);
+  generation_ = {counter + 1, options_.nonce};
+  begin_step(Step::kPromise, reports, {StoreQuery::kPromise, generation_});
+}
+
+void Rebuild::finish_promises(Reports reports) {
+  std::set<std::uint64_t> digests;
+  Reports sources;
+  for (const auto& [node, report] : reports) {
+    // It must not count as silent: the other rebuild may have had a majority with stores that forgot it.
+    if (report.state.promise != generation_)
+      throw UnavailableError(fmt::format("node {} has made a promise to another rebuild", node));
+    if (digests.insert(report.digest).second) sources.emplace(node, report);
+  }
+  members_ = choose_member_list(reports);
+  check_loss_risk(reports);
+  promises_ = std::move(reports);
+  begin_step(Step::kClusterRecords, sources, {StoreQuery::kClusterRecords});
+}
+
+void Rebuild::merge_cluster_records(const Reports& reports) {
+  require_unchanged_stores(reports);
+  RecordChanges changes;
+  for (const auto& [node, report] : reports) {
+    PlacementRecord placement = report.records.placement.value();
+    ClusterRecord cluster_record = report.records.cluster_record.value();
+    if (may_be_fork(report)) placement.generation = cluster_record.generation = kDemotedGeneration;
+    records_.merge_placement(placement, changes);
+    records_.merge_cluster_record(cluster_record, changes);
+  }
+  begin_step(Step::kJobs, reports, {StoreQuery::kJobs});
+}
+
+void Rebuild::merge_jobs(Reports reports) {
+  require_unchanged_stores(reports);
+  queries_.clear();
+  for (auto& [node, report] : reports) {
+    if (report.next_job_id) queries_[node] = {.kind = StoreQuery::kJobs, .first_job_id = *report.next_job_id};
+    for (StoredJob& job : report.records.jobs) {
+      if (may_be_fork(report)) job.header.generation = kDemotedGeneration;
+      // Any other job stays in its stores, and the coordinator reports it.
+      if (job.header.stage == RecordStage::kDeleted ||
+          records_.get_placement().has_version(job.header.placement_digest)) {
+        RecordChanges changes;
+        records_.merge_job(job, changes);
+      }
+    }
+  }
+  if (queries_.empty()) begin_step(Step::kConfirm, promises_, {StoreQuery::kReport});
+}
+
+void Rebuild::finish_confirmation(Reports reports) {
+  std::erase_if(reports, [&](const auto& entry) {
+    return entry.second.incarnation != promises_.at(entry.first).incarnation;
+  });
+  for (const auto& [node, report] : reports) {
+    if (report.state.promise != generation_)
+      throw UnavailableError(fmt::format("node {} has made a promise to a later rebuild", node));
+  }
+  RebuiltRecords result{.members = members_,
+                        .placement = records_.get_placement(),
+                        .cluster_record = records_.get_cluster_record(),
+                        .may_have_lost_records = check_loss_risk(reports)};
+  result.members.generation = generation_;
+  if (const std::set<NodeId> nodes = list_nodes(reports); !members_.has_majority(nodes)) {
+    if (nodes.empty()) throw UnavailableError("no node has confirmed its promise");
+    result.dropped_members = members_.members;
+    result.dropped_members.insert(members_.previous_members.begin(), members_.previous_members.end());
+    std::erase_if(result.dropped_members, [&](NodeId node) { return nodes.contains(node); });
+    result.members = {.generation = generation_, .members = nodes, .changes = members_.changes};
+  }
+  for (const auto& [job_id, job] : records_.get_jobs()) result.jobs.push_back(job);
+  make_names_distinct(result.jobs);
+  queries_.clear();
+  result_ = std::move(result);
+}
+
+void Rebuild::begin_step(Step step, const Reports& recipients, const StoreQuery& query) {
+  step_ = step;
+  queries_.clear();
+  for (const auto& [node, report] : recipients) queries_[node] = query;
+}
+
+/// Returns whether there is an accepted risk, and throws if there is another.
+bool Rebuild::check_loss_risk(const Reports& reports) const {
+  const std::optional<std::string> risk = find_loss_risk(members_, reports, options_);
+  if (risk && !options_.accepts_data_loss) throw RebuildRefusedError(*risk);
+  return risk.has_value();
+}
+
+void Rebuild::require_unchanged_stores(const Reports& reports) const {
+  for (const auto& [node, query] : queries_) {
+    if (!reports.contains(node) || reports.at(node).digest != promises_.at(node).digest)
+      throw UnavailableError(
+          fmt::format("node {} has not sent the records that it had at its promise", node));
+  }
+}
+
+/// Such a store contributes only the jobs that no other has. If it merely lags, the others have all its
+/// records.
+bool Rebuild::may_be_fork(const StoreReport& report) const {
+  const ListRelation relation = compare_member_lists(report.members, members_);
+  return relation == ListRelation::kNewerByChange || relation == ListRelation::kDiverged;
+}
+
+}  // namespace dfamin

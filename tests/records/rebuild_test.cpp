@@ -1,0 +1,137 @@
+#include "records/rebuild.h"
+
+#include <gmock/gmock.h>
+
+#include "records/record_offer.h"
+#include "tests/records/simulated_cluster.h"
+
+namespace dfamin {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+RebuildOptions make_options(std::uint64_t nonce = 1, bool accepts_data_loss = false) {
+  return {.nonce = nonce,
+          .count_possible_rollbacks = [](std::size_t) { return 1; },
+          .accepts_data_loss = accepts_data_loss};
+}
+
+/// A letter for each member: intact, rebooted (b), replaced (r) or silent (-).
+bool is_safe(std::string_view disks, std::set<NodeId> previous_members = {}) {
+  MemberList members{.previous_members = std::move(previous_members)};
+  std::map<NodeId, StoreReport> reports;
+  for (NodeId node = 0; node < disks.size(); ++node) {
+    members.members.insert(node);
+    if (disks[node] == '-') continue;
+    reports[node] = {.disk = disks[node] == 'i'   ? DiskState::kIntact
+                             : disks[node] == 'b' ? DiskState::kRebooted
+                                                  : DiskState::kReplaced,
+                     .state = {.is_complete = true}};
+  }
+  return !find_loss_risk(members, reports, make_options());
+}
+
+TEST(LossRiskTest, NeedsAllMembersOrAnIntactOneOfEveryMajority) {
+  for (const char* disks : {"r", "rrr", "ii-", "iii-", "iir-", "iii--", "bbbb-", "iiir-"})
+    EXPECT_TRUE(is_safe(disks)) << disks;
+  for (const char* disks : {"i-", "i--", "ir-", "ib-", "ii--", "irr-", "iib--", "iibr-"})
+    EXPECT_FALSE(is_safe(disks)) << disks;
+  EXPECT_FALSE(is_safe("iii--", {2, 3, 4}));
+}
+
+class RebuildTest : public testing::Test {
+ protected:
+  RebuildTest() { EXPECT_TRUE(cluster_.publish_all(*coordinator_) && publish_to({0, 1, 2})); }
+
+  bool publish_to(const std::set<NodeId>& nodes) {
+    ++cluster_.etcd.revision;
+    return cluster_.publish_records(*coordinator_, nodes, cluster_.make_scope({"job"}));
+  }
+
+  void run_step(Rebuild& rebuild, const std::set<NodeId>& nodes) {
+    std::map<NodeId, StoreReport> reports;
+    for (const auto& [node, query] : rebuild.get_queries()) {
+      if (nodes.contains(node))
+        reports[node] =
+            answer_store_query(*cluster_.nodes[node].store, query, incarnations_[node], DiskState::kIntact);
+    }
+    rebuild.finish_step(std::move(reports));
+  }
+
+  RebuiltRecords finish_rebuild(Rebuild rebuild, const std::set<NodeId>& nodes) {
+    while (!rebuild.get_result()) run_step(rebuild, nodes);
+    return *rebuild.get_result();
+  }
+
+  SimulatedCluster cluster_{3, 3};
+  const std::set<NodeId> nodes_ = cluster_.list_nodes();
+  std::shared_ptr<SimulatedCoordinator> coordinator_ = cluster_.elect_coordinator();
+  std::map<NodeId, std::uint64_t> incarnations_;
+};
+
+TEST_F(RebuildTest, OnlyARebuildThatCanSucceedStopsTheOldEtcd) {
+  EXPECT_THROW(finish_rebuild({nodes_, make_options()}, {0}), RebuildRefusedError);
+  EXPECT_TRUE(publish_to({0, 1}));
+  finish_rebuild({nodes_, make_options()}, {0, 1});
+  EXPECT_FALSE(publish_to(nodes_));
+}
+
+TEST_F(RebuildTest, RefusesStoresThatHadNoPublication) {
+  for (SimulatedNode& node : cluster_.nodes) node.replace_disk({});
+  EXPECT_THROW(finish_rebuild({nodes_, make_options(1, true)}, nodes_), RebuildRefusedError);
+}
+
+TEST_F(RebuildTest, OfTwoRebuildsWithOneCounterTheSecondFails) {
+  Rebuild first(nodes_, make_options(1));
+  Rebuild second(nodes_, make_options(2));
+  run_step(first, nodes_);
+  run_step(second, nodes_);
+  finish_rebuild(first, {0, 1});
+  EXPECT_THROW(finish_rebuild(second, nodes_), UnavailableError);
+}
+
+TEST_F(RebuildTest, DoesNotCountAProcessThatStartedAfterThePromise) {
+  Rebuild rebuild(nodes_, make_options());
+  for (int step = 0; step < 2; ++step) run_step(rebuild, {0, 1});
+  ++incarnations_[1];
+  EXPECT_THROW(finish_rebuild(rebuild, nodes_), RebuildRefusedError);
+}
+
+TEST_F(RebuildTest, AcceptedLossDropsTheSilentMajority) {
+  const RebuiltRecords records = finish_rebuild({nodes_, make_options(1, true)}, {1});
+  EXPECT_TRUE(records.may_have_lost_records);
+  EXPECT_THAT(records.members.members, ElementsAre(1));
+  EXPECT_THAT(records.dropped_members, ElementsAre(0, 2));
+}
+
+TEST_F(RebuildTest, FetchesAllPages) {
+  for (JobId job_id = 1; job_id <= 5; ++job_id) {
+    cluster_.etcd.create_job(std::to_string(job_id), job_id);
+    cluster_.etcd.put_entry(std::to_string(job_id), "part/1", std::string(kMaxOfferBytes / 2, 'x'));
+  }
+  ASSERT_TRUE(cluster_.publish_all(*coordinator_));
+  EXPECT_EQ(finish_rebuild({nodes_, make_options()}, nodes_).jobs.size(), 5U);
+}
+
+TEST_F(RebuildTest, ForkContributesOnlyUnknownJobs) {
+  cluster_.etcd.create_job("job", 1);
+  ASSERT_TRUE(publish_to(nodes_));
+  // Node 2 misses a change of the members. Its own etcd deletes the job, and reuses the name.
+  SimulatedEtcd fork = cluster_.etcd;
+  ASSERT_TRUE(cluster_.change_members(*coordinator_, {0, 1}, {0, 1}));
+  fork.revision += 100;
+  fork.delete_job("job");
+  fork.create_job("job", 2);
+  SimulatedCoordinator fork_coordinator(fork, cluster_.nodes[2].store->copy_records(), cluster_.random);
+  cluster_.publish_records(fork_coordinator, {2}, cluster_.make_scope({"job"}));
+  ASSERT_EQ(cluster_.nodes[2].store->copy_records().find_job(1)->header.stage, RecordStage::kDeleted);
+
+  std::vector<std::pair<JobId, std::string>> jobs;
+  for (const StoredJob& job : finish_rebuild({nodes_, make_options()}, nodes_).jobs)
+    jobs.emplace_back(job.header.id, job.header.name);
+  EXPECT_THAT(jobs, UnorderedElementsAre(std::pair(1, "job"), std::pair(2, make_recovered_name("job", 2))));
+}
+
+}  // namespace
+}  // namespace dfamin
