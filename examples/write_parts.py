@@ -20,8 +20,10 @@ PART_COUNT = 4
 
 # Magic, version, symbol_count, state_count, start_state, first_state, row_count (docs/formats.md).
 HEADER = struct.Struct("<8sIIQQQQ16x")
+# Version 2 has 64-bit targets. The digest is defined over the rows of the lowest version that fits.
+VERSION = 1 if STATE_COUNT <= 2**32 - 2 else 2
 # The label, and one target per symbol.
-ROW = struct.Struct(f"<{1 + SYMBOL_COUNT}I")
+ROW = struct.Struct(f"<I{SYMBOL_COUNT}{'I' if VERSION == 1 else 'Q'}")
 
 
 def encode_row(state: int) -> bytes:
@@ -31,7 +33,7 @@ def encode_row(state: int) -> bytes:
 
 def write_part(path: Path, states: range) -> int:
     """Returns the part's share of the digest. It comes from the rows in memory, not from the file."""
-    header = HEADER.pack(b"DFATABLE", 1, SYMBOL_COUNT, STATE_COUNT, START_STATE, states.start, len(states))
+    header = HEADER.pack(b"DFATABLE", VERSION, SYMBOL_COUNT, STATE_COUNT, START_STATE, states.start, len(states))
     digest_share = xxh3_64_intdigest(header[12:32]) if 0 in states else 0
     with path.open("wb") as file:
         file.write(header)

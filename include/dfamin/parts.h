@@ -66,6 +66,47 @@ std::uint64_t read_part_rows(const std::filesystem::path& path, const RowVisitor
 /// Reads a whole automaton from its parts, in any order. A directory stands for the parts below it.
 Table read_table_files(const std::vector<std::filesystem::path>& paths, unsigned thread_count = 1);
 
+// The same with 64-bit states, for automata of any size up to 2^40 states. The functions above throw
+// InputError beyond 4,294,967,294. Both kinds read both versions of a part, and write version 1 if the
+// automaton fits it.
+
+struct PartHeader64 {
+  std::uint64_t state_count = 0;
+  std::uint32_t symbol_count = 0;
+  std::uint64_t start_state = 0;
+  std::uint64_t first_state = 0;
+  std::uint64_t row_count = 0;
+
+  bool operator==(const PartHeader64&) const = default;
+};
+
+/// See PartFileWriter.
+class PartFileWriter64 {
+ public:
+  PartFileWriter64(const std::filesystem::path& path, const PartHeader64& header, unsigned thread_count = 1);
+  PartFileWriter64(PartFileWriter64&&) noexcept;
+  PartFileWriter64& operator=(PartFileWriter64&&) noexcept;
+  ~PartFileWriter64();
+
+  void add_rows(std::span<const std::uint32_t> labels, std::span<const std::uint64_t> targets);
+  void add_row(std::uint32_t label, std::span<const std::uint64_t> targets) {
+    add_rows({&label, 1}, targets);
+  }
+  std::uint64_t commit_file();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+PartHeader64 read_part_header64(const std::filesystem::path& path);
+
+using RowVisitor64 = std::function<void(std::uint64_t first_state, std::span<const std::uint32_t> labels,
+                                        std::span<const std::uint64_t> targets)>;
+
+std::uint64_t read_part_rows64(const std::filesystem::path& path, const RowVisitor64& visit,
+                               unsigned thread_count = 1);
+
 }  // namespace abi1
 }  // namespace dfamin
 #pragma GCC visibility pop

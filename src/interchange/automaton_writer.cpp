@@ -27,7 +27,8 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
       options_(std::move(options)),
       format_(select_output_format(path_, options_)),
       collected_{shape, {.symbol_count = shape.symbol_count}},
-      windows_(shape, range, thread_count, std::bind_front(&AutomatonWriter::add_rows, this), formula) {
+      windows_(shape, range, thread_count, std::bind_front(&AutomatonWriter::add_rows<StateId>, this),
+               formula) {
   validate_name_count(options_.symbol_names, shape);
   if (!format_ || is_edge_list(format_)) validate_table_names(path, options_.symbol_names, options_.dialect);
   if (!format_) {
@@ -53,13 +54,17 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
   reserve_table(collected_.rows, range.row_count, path);
 }
 
-void AutomatonWriter::add_rows(StateNumber row_count, BasicRowProducer<StateId> produce) {
+template <typename Id>
+void AutomatonWriter::add_rows(StateNumber row_count, std::type_identity_t<BasicRowProducer<Id>> produce) {
   if (part_writer_) return part_writer_->add_rows(row_count, std::move(produce));
-  DenseRows rows;
+  BasicDenseRows<Id> rows;
   rows.resize_rows(row_count, collected_.shape.symbol_count);
   produce(get_next_state(), rows);
-  collect_rows(get_next_state(), rows);
+  collect_rows(get_next_state(), convert_rows<StateId>(std::move(rows)));
 }
+
+template void AutomatonWriter::add_rows<std::uint32_t>(StateNumber, BasicRowProducer<std::uint32_t>);
+template void AutomatonWriter::add_rows<std::uint64_t>(StateNumber, BasicRowProducer<std::uint64_t>);
 
 void AutomatonWriter::add_piece(const Piece& piece) {
   if (part_writer_) return part_writer_->add_piece(piece);

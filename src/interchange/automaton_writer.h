@@ -19,7 +19,9 @@ class AutomatonWriter {
                   std::unique_ptr<AtomicFile> part_file = nullptr,
                   DigestFormula formula = DigestFormula::kCurrent);
 
-  void add_rows(StateNumber row_count, BasicRowProducer<StateId> produce);
+  /// `Id` is std::uint32_t or std::uint64_t.
+  template <typename Id = StateId>
+  void add_rows(StateNumber row_count, std::type_identity_t<BasicRowProducer<Id>> produce);
   /// Also accepts the permuted pieces of a WindowAssembler.
   void add_piece(const Piece& piece);
   /// See WindowAssembler::get_skipped_digest.

@@ -17,26 +17,37 @@ void require_size(const Part& part, std::string_view name, std::size_t size, std
 
 }  // namespace
 
-Part make_part(const std::string& name, const TableShape& shape, StateRange range) {
-  Part part{name, {shape.state_count, shape.symbol_count, shape.start_state}, range};
+void require_32_bit_states(const Part& part) {
+  if (part.shape.state_count <= kMaxStateCount) return;
+  throw InvalidInputError(fmt::format("{}: state_count is {}, expected at most {} for 32-bit states",
+                                      part.path, part.shape.state_count, kMaxStateCount));
+}
+
+Part make_part(const std::string& name, const Shape& shape, StateRange range) {
+  Part part{name, shape, range};
   validate_parts({&part, 1});
   return part;
 }
 
 Part make_table_part(const Table& table) {
-  Part part = make_part("table", table.shape, {0, table.shape.state_count});
+  Part part = make_part("table", import_shape(table.shape), {0, table.shape.state_count});
+  require_32_bit_states(part);
   require_size(part, "labels", table.labels.size(), part.shape.state_count);
   require_size(part, "targets", table.targets.size(), table.labels.size() * part.shape.symbol_count);
   return part;
 }
 
-void validate_targets(const Part& part, StateRange range, std::span<const StateId> targets) {
+template <typename Id>
+void validate_targets(const Part& part, StateRange range, std::span<const Id> targets) {
   const std::uint32_t symbol_count = part.shape.symbol_count;
   require_size(part, "targets", targets.size(), std::size_t{range.row_count} * symbol_count);
   if (targets.empty() || std::ranges::max(targets) < part.shape.state_count) return;
   const std::size_t index = std::ranges::max_element(targets) - targets.begin();
   reject_target(part, range.first_state + index / symbol_count, index % symbol_count, targets[index]);
 }
+
+template void validate_targets(const Part&, StateRange, std::span<const std::uint32_t>);
+template void validate_targets(const Part&, StateRange, std::span<const std::uint64_t>);
 
 DenseRows copy_chunk(const Part& part, const Table& table, StateId first_state) {
   const StateRange range = get_aligned_range(part, first_state, get_chunk_bits(part.shape));

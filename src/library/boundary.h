@@ -35,19 +35,26 @@ void use_open_writer(std::unique_ptr<Writer>& pointer, const auto& function) {
   });
 }
 
+/// Throws InvalidInputError unless the automaton of `part` fits 32-bit states.
+void require_32_bit_states(const Part& part);
+
 inline TableShape export_shape(const Shape& shape) {
-  const IdShape narrow_shape = IdShape::narrow_shape(shape);
-  return {narrow_shape.state_count, narrow_shape.symbol_count, narrow_shape.start_state};
+  return {to_id(shape.state_count), shape.symbol_count, to_id(shape.start_state)};
+}
+
+inline Shape import_shape(const TableShape& shape) {
+  return {shape.state_count, shape.symbol_count, shape.start_state};
 }
 
 /// Returns a part without rows, which messages call `name`. Throws InvalidInputError.
-Part make_part(const std::string& name, const TableShape& shape, StateRange range);
+Part make_part(const std::string& name, const Shape& shape, StateRange range);
 
 /// As make_part, for all of `table`. Also checks the sizes of its arrays.
 Part make_table_part(const Table& table);
 
 /// Throws InvalidInputError unless `targets` are the valid targets of the states `range` of `part`.
-void validate_targets(const Part& part, StateRange range, std::span<const StateId> targets);
+template <typename Id>
+void validate_targets(const Part& part, StateRange range, std::span<const Id> targets);
 
 /// Returns the valid rows of `table` in the chunk that begins at `first_state`. Throws InvalidInputError.
 DenseRows copy_chunk(const Part& part, const Table& table, StateId first_state);

@@ -28,6 +28,14 @@ def run_nightly(cluster, *arguments, **variables):
     return subprocess.call([EXAMPLES / "nightly.sh", *arguments], env=environment, timeout=TIMEOUT_SECONDS)
 
 
+def test_part_writer_uses_version_2_for_a_large_automaton(dfamin, tmp_path):
+    example = {"__name__": "write_parts"}
+    exec((EXAMPLES / "write_parts.py").read_text().replace("STATE_COUNT = 7000", "STATE_COUNT = 7 * 2**32"), example)
+    for first_state in [0, 2**32 - 2]:
+        share = example["write_part"](tmp_path / "part.dfa", range(first_state, first_state + 5))
+        assert dfamin.run_json("info", tmp_path / "part.dfa")["digest_share"] == f"{share:016x}"
+
+
 def test_nightly_run_leaves_the_result_and_its_report(cluster, job_name, parts, digest, tmp_path):
     output = tmp_path / "minimal rules.dfa"
 

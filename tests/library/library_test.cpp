@@ -162,6 +162,59 @@ TEST(PartsTest, WritesAndReadsOnSeveralThreads) {
   EXPECT_EQ(read_table_files({directory.get_path()}, 3), table);
 }
 
+/// Returns the digest share and the targets.
+std::pair<std::uint64_t, std::vector<std::uint64_t>> read_targets64(const std::filesystem::path& path) {
+  std::vector<std::uint64_t> all_targets;
+  const PartHeader64 header = read_part_header64(path);
+  const std::uint64_t share =
+      read_part_rows64(path, [&](std::uint64_t first_state, auto /*labels*/, auto targets) {
+        EXPECT_EQ(first_state, header.first_state + all_targets.size() / header.symbol_count);
+        all_targets.insert(all_targets.end(), targets.begin(), targets.end());
+      });
+  return {share, all_targets};
+}
+
+TEST(PartsTest, BothWritersGiveOneFileForASmallAutomaton) {
+  const TemporaryDirectory directory;
+  const Table table = make_remainder_table(7000);
+  const std::vector<std::uint64_t> targets(table.targets.begin(), table.targets.end());
+  const std::filesystem::path path = directory.get_path() / "part.dfa";
+  PartFileWriter64 writer(path, {7000, 10, 0, 0, 7000});
+  writer.add_rows(table.labels, targets);
+  EXPECT_EQ(writer.commit_file(), compute_digest(table));
+  EXPECT_EQ(std::filesystem::file_size(path), 64 + 7000 * 44);
+  EXPECT_TRUE(read_table_files({path}) == table);
+  EXPECT_TRUE(read_targets64(path) == std::pair(compute_digest(table), targets));
+}
+
+TEST(PartsTest, WritesAndReadsStatesBeyond32Bits) {
+  const TemporaryDirectory directory;
+  const PartHeader64 header{1ULL << 40, 3, 1ULL << 39, (1ULL << 32) - 5000, 10'000};
+  const std::vector<std::uint32_t> labels(header.row_count, 5);
+  std::vector<std::uint64_t> targets(header.row_count * header.symbol_count);
+  std::mt19937_64 random(GTEST_FLAG_GET(random_seed));
+  for (std::uint64_t& target : targets) target = random() % 256 << 32 | random() % 2;
+  std::set<std::uint64_t> shares;
+  for (const char* name : {"part.dfa", "part.dfa.zst", "part.edges", "part.edges.zst"}) {
+    const std::filesystem::path path = directory.get_path() / name;
+    PartFileWriter64 writer(path, header, 2);
+    writer.add_rows(labels, targets);
+    const std::uint64_t share = writer.commit_file();
+    shares.insert(share);
+    EXPECT_EQ(read_part_header64(path), header);
+    EXPECT_TRUE(read_targets64(path) == std::pair(share, targets)) << name;
+    EXPECT_THAT([&] { read_part_header(path); }, ThrowsMessage<InputError>(HasSubstr("for 32-bit states")));
+    EXPECT_THROW(read_part_rows(path, [](auto...) {}), InputError);
+  }
+  EXPECT_EQ(shares.size(), 1);
+  PartFileWriter64 writer(directory.get_path() / "invalid.dfa", header);
+  EXPECT_THAT(
+      [&] {
+        writer.add_row(0, std::array<std::uint64_t, 3>{0, header.state_count, 0});
+      },
+      ThrowsMessage<InputError>(HasSubstr("target on symbol 1 is 1099511627776")));
+}
+
 TEST(PartsTest, RemovesTheSymbolTableOfAnEarlierFile) {
   const TemporaryDirectory directory;
   std::ofstream(directory.get_path() / "a.dfa.syms") << "stale 1\n";
