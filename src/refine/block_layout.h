@@ -17,7 +17,7 @@ class BlockOrder {
   explicit BlockOrder(StateCount state_count) {
     constexpr unsigned kMaxGroupBits = 6;
     constexpr unsigned kMaxBucketBits = 18;
-    const unsigned block_bits = get_bit_width(state_count);
+    const unsigned block_bits = get_bit_width(std::min(state_count, kMaxStateCount - 1));
     group_bits_ = std::min(kMaxGroupBits, block_bits / 4);
     bucket_bits_ = std::min(kMaxBucketBits, (block_bits - group_bits_) * 3 / 4);
     layer_bits_ = block_bits - group_bits_ - bucket_bits_;

@@ -62,8 +62,8 @@ inline MooreResult minimize_with_moore(const Automaton& input) {
 }
 
 /// Returns the distances from the start, or kNoState.
-inline std::vector<std::uint32_t> compute_distances(const Automaton& input) {
-  std::vector<std::uint32_t> distances(input.shape.state_count, kNoState);
+inline std::vector<SearchDepth> compute_distances(const Automaton& input) {
+  std::vector<SearchDepth> distances(input.shape.state_count, kNoState);
   std::vector<StateId> queue{to_id(input.shape.start_state)};
   distances[queue[0]] = 0;
   for (std::size_t head = 0; head < queue.size(); ++head) {

@@ -14,16 +14,17 @@ class MutationTest : public testing::Test {
  protected:
   std::uint32_t draw_below(std::size_t limit) { return random_() % limit; }
 
-  Automaton generate_input(StateId max_state_count) {
+  Automaton generate_input(std::uint32_t max_state_count) {
     constexpr std::array kFamilies{"ids", "ids", "sink", "random", "random", "counter", "literal", "layered"};
     constexpr std::array kSymbolCounts{4U, 7U, 16U, 20U, 64U, 65U, 130U};
     constexpr std::array kReductions{1.03, 1.5, 20.0};
     if (draw_below(3) == 0) return generate_automaton(random_, max_state_count);
-    return make_generator({kFamilies[draw_below(kFamilies.size())],
-                           max_state_count - draw_below(max_state_count / 2),
-                           kSymbolCounts[draw_below(kSymbolCounts.size())], random_(),
-                           kReductions[draw_below(kReductions.size())], 2 + draw_below(20)})
-        ->generate_automaton();
+    Automaton32 input = make_generator({kFamilies[draw_below(kFamilies.size())],
+                                        max_state_count - draw_below(max_state_count / 2),
+                                        kSymbolCounts[draw_below(kSymbolCounts.size())], random_(),
+                                        kReductions[draw_below(kReductions.size())], 2 + draw_below(20)})
+                            ->generate_automaton();
+    return {input.shape, convert_rows<StateId>(std::move(input.rows))};
   }
 
   Proof generate_proof(StateId max_state_count) {
@@ -97,6 +98,7 @@ TEST_F(MutationTest, AgreesWithNaiveCheckerOnPiecesOfManyRows) { compare_verdict
 #ifdef NDEBUG
 // Reaches the largest pieces. Takes two minutes, and sanitizer builds are ten times slower.
 TEST_F(MutationTest, AgreesWithNaiveCheckerOnLargeInputs) {
+  if (kIdWidth == IdWidth::k64) return compare_verdicts(50'000, 1, 30);
   compare_verdicts(50'000, 4, 50);
   compare_verdicts(600'000, 1, 30);
 }

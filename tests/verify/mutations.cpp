@@ -20,7 +20,10 @@ struct Mutator {
     const std::uint32_t bits = random();
     const auto other_value = static_cast<Integer>(bits % (limit + 1));
     const Integer flipped_bit = Integer{1} << bits % (8 * sizeof value);
-    value = draw_element(std::array<Integer, 6>{old_value + 1, old_value - 1, other_value, other_value,
+    // A check that truncates a 64-bit value would take this one for `old_value`.
+    const auto alias = static_cast<Integer>(old_value + (std::uint64_t{1} << 32));
+    value = draw_element(std::array<Integer, 6>{old_value + 1, old_value - 1, other_value,
+                                                alias == old_value ? other_value : alias,
                                                 old_value ^ flipped_bit, ~Integer{0} - bits % 4});
   }
 
@@ -109,7 +112,9 @@ struct Mutator {
     const StateId parent = proof.lineage[state].parent;
     if (parent == kNoState) return;
     std::ranges::replace(proof.state_map, state, parent);
-    for (Lineage& origin : proof.lineage) origin.parent = origin.parent == state ? parent : origin.parent;
+    for (Lineage& origin : proof.lineage) {
+      if (origin.parent == state) origin.parent = parent;
+    }
     rebuild_output();
   }
 

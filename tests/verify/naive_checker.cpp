@@ -6,7 +6,7 @@
 namespace dfamin {
 namespace {
 
-using Signature = std::vector<std::uint32_t>;
+using Signature = std::vector<StateId>;
 
 bool has_valid_numbering(const Proof& proof) {
   StateId next_state = 0;
@@ -58,13 +58,13 @@ bool proves_reachability(const Proof& proof) {
 
 bool is_valid_lineage(const std::vector<Lineage>& lineage) {
   for (Lineage origin : lineage) {
-    std::uint32_t round_limit = kNoState - 1;
+    std::uint32_t round_limit = std::numeric_limits<std::uint32_t>::max() - 1;
     for (; origin.parent != kNoState; origin = lineage[origin.parent]) {
       if (origin.parent >= lineage.size() || origin.birth_round >= round_limit) return false;
       round_limit = origin.birth_round;
     }
   }
-  return std::ranges::count(lineage, kNoState, &Lineage::parent) == 1;
+  return std::ranges::count_if(lineage, [](const Lineage& origin) { return origin.parent == kNoState; }) == 1;
 }
 
 Signature list_fields(const JumpRecord& record) {

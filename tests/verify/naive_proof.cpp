@@ -9,11 +9,11 @@
 namespace dfamin {
 namespace {
 
-using Signature = std::vector<std::uint32_t>;
+using Signature = std::vector<StateId>;
 
 /// Unreachable states get depth 1.
-std::vector<std::uint32_t> find_search_depths(const Automaton& input) {
-  std::vector<std::uint32_t> depths = compute_distances(input);
+std::vector<SearchDepth> find_search_depths(const Automaton& input) {
+  std::vector<SearchDepth> depths = compute_distances(input);
   std::ranges::replace(depths, kNoState, 1);
   return depths;
 }

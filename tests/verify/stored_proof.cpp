@@ -26,6 +26,12 @@ PieceEnds list_output_ends(const std::vector<StateId>& state_map, StateId chunk_
   return ends;
 }
 
+/// A target that does not fit the part version of `output` has no digest.
+std::uint64_t digest_output(const Automaton& output) {
+  if (std::ranges::max(output.rows.targets) > UINT32_MAX) return 0;
+  return digest_shape(output.shape) + digest_rows(output.shape, 0, output.rows);
+}
+
 Dataset store_pieces(SegmentStore& store, const PieceEnds& ends, StateId state_count,
                      const std::function<Bytes(StateId, StateId)>& encode_piece) {
   DatasetWriter writer(store, Retention::kScratch);
@@ -65,8 +71,7 @@ Dataset store_column(SegmentStore& store, const PieceEnds& ends, const std::vect
 StoredProof::StoredProof(const Proof& proof, bool is_remote)
     : store(is_remote),
       input_checksum(checksum_rows(0, proof.input.rows)),
-      expected_digest(digest_shape(proof.output.shape) +
-                      digest_rows(proof.output.shape, 0, proof.output.rows)),
+      expected_digest(digest_output(proof.output)),
       expected_state_map(proof.state_map) {
   const StateId chunk_size = 1U << get_chunk_bits(proof.input.shape);
   const PieceEnds chunk_ends = list_multiples(chunk_size, proof.input.shape.state_count);
