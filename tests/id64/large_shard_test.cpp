@@ -10,6 +10,7 @@
 #include "refine/rounds/numbering.h"
 #include "rows/row_codec.h"
 #include "rows/row_set.h"
+#include "tests/support/temporary_directory.h"
 
 namespace dfamin {
 namespace {
@@ -47,7 +48,7 @@ class LargeShardTest : public testing::Test {
   LoneCommunicator communicator;
   MemoryStore store;
   const Placement placement{{kStateCount, 1}, kMaxRankCount};
-  const Shard shard{communicator, store, placement, {.shares_memory = true}};
+  Shard shard{communicator, store, placement, {.shares_memory = true}};
 };
 
 TEST_F(LargeShardTest, ChunksSpanAllStates) {
@@ -68,9 +69,19 @@ TEST(LargePlacementTest, RefusesARankWithOver32BitsOfStates) {
   EXPECT_THROW(Placement({kStateCount, 1}, 3), std::length_error);
 }
 
-StateId get_target(StateId state) { return mix_bits(state) % kStateCount; }
+/// Half of the targets are in the last partition, which a rank without memory sorts on disk.
+StateId get_target(StateId state) {
+  return kStateCount - 1 - mix_bits(state) % (state % 2 == 0 ? kStateCount : 1 << 22);
+}
 
-TEST_F(LargeShardTest, EdgeIndexFindsEachSource) {
+class LargeEdgeIndexTest : public LargeShardTest, public testing::WithParamInterface<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(MemoryBudgets, LargeEdgeIndexTest, testing::Values(1, UINT64_MAX));
+
+TEST_P(LargeEdgeIndexTest, FindsEachSource) {
+  const TemporaryDirectory directory;
+  ScratchSpace space(directory.get_path() / "scratch");
+  shard.memory = {GetParam(), &space};
   SegmentBuilder builder;
   for (const Chunk& chunk : shard.chunks) {
     DenseRows rows{1, Buffer<Label>(chunk.state_count, 0), list_states(chunk.first_state, chunk.state_count)};
@@ -88,7 +99,8 @@ TEST_F(LargeShardTest, EdgeIndexFindsEachSource) {
   build_edge_entries(shard, input, indexes);
 
   const EdgeIndex& edges = indexes.at(0);
-  EXPECT_LT(edges.get_memory_bytes(), 10 * shard.local_state_count);
+  EXPECT_LE(edges.get_partition_count(), 1024);
+  EXPECT_LT(edges.get_memory_bytes(), (GetParam() == 1 ? 1 : 10) * shard.local_state_count);
   std::size_t source_count = 0;
   const auto check_run = [&](StateId target, EdgeIndex::Run run) {
     for (std::uint32_t position = run.first; position < run.end; ++position, ++source_count)
@@ -104,7 +116,7 @@ TEST_F(LargeShardTest, EdgeIndexFindsEachSource) {
   }
   edges.for_each_run<Change>(targets,
                              [&](Change target, EdgeIndex::Run run) { check_run(target.state, run); });
-  EXPECT_EQ(source_count, shard.chunks.size());
+  EXPECT_GE(source_count, shard.chunks.size());
 }
 
 TEST(LargeBlockLayoutTest, GivesEachBlockItsOwnSlot) {

@@ -9,8 +9,10 @@ namespace {
 constexpr unsigned kMinSetBits = 15;
 constexpr unsigned kMaxSetBits = 20;
 
-/// The bits of an entry that its symbol set and its target share.
-unsigned count_free_bits(unsigned position_bits) { return 64 - RunFormat::kPositionShift - position_bits; }
+/// The bits of an entry or a RunKey of `total_bits` that its symbol set and its target share.
+unsigned count_free_bits(unsigned total_bits, unsigned position_bits) {
+  return total_bits - RunFormat::kPositionShift - position_bits;
+}
 
 /// Appends the sort keys of `runs` to the buckets of their partitions.
 void append_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, RunFormat format,
@@ -51,7 +53,7 @@ EdgeIndex::EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk
       static_cast<int>(get_bit_width(chunks.size() * input.get_patches_per_chunk() / kPatchesPerPartition)),
       kMinPartitionBits, kMaxPartitionBits);
   target_bits_ = std::min<unsigned>(std::clamp(state_bits - partition_bits, 1, kMaxTargetBits),
-                                    count_free_bits(position_bits_) - kMinSetBits);
+                                    count_free_bits(kRunKeyBits, position_bits_) - kMinSetBits);
   row_order_.reserve(chunks.size() << chunk_bits_);
   for (const Chunk& chunk : chunks) {
     shard.report_step({"ordering rows", chunk_starts_.size(), chunks.size()});
@@ -86,7 +88,7 @@ void EdgeIndex::build_entries(const Shard& shard, InputRows& input, MemoryLimits
   const std::size_t min_direct_count = (std::size_t{std::min(shard.rank_count, 4U)} << target_bits_) * 4 / 5;
   const IndexPartition::Layout layout{format_, target_bits_, min_direct_count, kEntriesPerSlot};
   const IndexPartition::Layout spilled_layout{format_, target_bits_, SIZE_MAX, kEntriesPerSpilledSlot};
-  Buffer<std::uint64_t> buffer;
+  Buffer<RunKey> buffer;
   partitions_.reserve(buckets.get_bucket_count());
   for (std::size_t index = 0; index < buckets.get_bucket_count(); ++index) {
     const BucketContent keys = buckets.take_content(index);
@@ -107,8 +109,10 @@ void EdgeIndex::build_entries(const Shard& shard, InputRows& input, MemoryLimits
 
 PagedBuckets EdgeIndex::list_runs(const Shard& shard, InputRows& input, std::uint64_t max_memory_bytes) {
   // The final format differs only in having fewer bits for the symbol set.
+  // An entry has as many bits of its target as the set leaves, and the directory has the others.
+  const unsigned free_bits = count_free_bits(64, position_bits_);
   const RunFormat format(position_bits_,
-                         std::min(kMaxSetBits, count_free_bits(position_bits_) - target_bits_));
+                         std::clamp(free_bits - std::min(free_bits, target_bits_), kMinSetBits, kMaxSetBits));
   // A set takes up to 130 bytes here and 66 in the rounds. The sets get a quarter of the memory of the runs.
   constexpr std::uint64_t kRunBytesPerSet = 512;
   const std::uint64_t max_set_count =

@@ -41,6 +41,7 @@ class EdgeIndex {
                                         : kNoState;
   }
   std::span<const SymbolSet> get_symbol_sets() const { return symbol_sets_; }
+  std::size_t get_partition_count() const { return partitions_.size(); }
   std::uint64_t get_entry_count() const { return entry_count_; }
   std::uint64_t get_memory_bytes() const { return memory_bytes_; }
 

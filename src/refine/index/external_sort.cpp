@@ -14,12 +14,12 @@ struct SortedSlice {
   std::size_t offset = 0;  ///< Of the next value, in bytes.
 };
 
-void merge_slices(std::span<SortedSlice> slices, absl::FunctionRef<void(std::uint64_t)> visit) {
-  using Head = std::pair<std::uint64_t, SortedSlice*>;
+void merge_slices(std::span<SortedSlice> slices, absl::FunctionRef<void(RunKey)> visit) {
+  using Head = std::pair<RunKey, SortedSlice*>;
   std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
   const auto push_next_value = [&](SortedSlice& slice) {
     if (slice.offset == slice.record.get_size()) return;
-    std::uint64_t value = 0;
+    RunKey value = 0;
     const std::size_t first = std::exchange(slice.offset, slice.offset + sizeof value);
     std::memcpy(&value, slice.window.read_range(slice.record, first, slice.offset), sizeof value);
     heads.emplace(value, &slice);
@@ -36,10 +36,10 @@ void merge_slices(std::span<SortedSlice> slices, absl::FunctionRef<void(std::uin
 }  // namespace
 
 bool visit_sorted_values(const BucketContent& content, std::size_t max_value_count, ScratchSpace* space,
-                         absl::FunctionRef<void(std::uint64_t)> visit) {
+                         absl::FunctionRef<void(RunKey)> visit) {
   ScratchWriter writer(space, "runs");
   std::vector<SortedSlice> slices;
-  Buffer<std::uint64_t> values;
+  Buffer<RunKey> values;
   values.reserve(max_value_count);
   const auto write_slice = [&] {
     sort_keys(values);
@@ -48,7 +48,7 @@ bool visit_sorted_values(const BucketContent& content, std::size_t max_value_cou
     values.clear();
   };
   content.for_each_page([&](BucketContent::Page page) {
-    for (const std::uint64_t value : page) {
+    for (const RunKey value : page) {
       values.push_back(value);
       if (values.size() >= max_value_count) write_slice();
     }

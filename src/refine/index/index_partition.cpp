@@ -9,12 +9,15 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
+std::size_t get_key_target(RunKey key, unsigned target_bits) {
+  return static_cast<std::size_t>(key >> (kRunKeyBits - target_bits));
+}
+
 /// The first pass of a counting sort. Returns 0, followed by the index of the first key of each digit.
 Buffer<std::uint32_t> count_digits(const BucketContent& keys, unsigned digit_bits, auto get_digit) {
   Buffer<std::uint32_t> offsets((std::size_t{1} << digit_bits) + 1, 0);
   keys.for_each_page([&](BucketContent::Page page) {
-    std::ranges::for_each(page,
-                          [get_digit, counts = &offsets[1]](std::uint64_t key) { ++counts[get_digit(key)]; });
+    std::ranges::for_each(page, [get_digit, counts = &offsets[1]](RunKey key) { ++counts[get_digit(key)]; });
   });
   std::exclusive_scan(&offsets[1], offsets.end(), &offsets[1], 0U);
   return offsets;
@@ -22,26 +25,28 @@ Buffer<std::uint32_t> count_digits(const BucketContent& keys, unsigned digit_bit
 
 /// Copies `keys` to `sorted`, so that the keys of each slot ascend by target.
 void presort_keys(const BucketContent& keys, unsigned target_bits, unsigned slot_bits,
-                  Buffer<std::uint64_t>& sorted) {
+                  Buffer<RunKey>& sorted) {
   sorted.clear();
   if (keys.count_values() >> slot_bits == 0) {
     keys.for_each_page([&](BucketContent::Page page) { sorted.append(page); });
     return sort_keys(sorted);
   }
-  const auto get_digit = [shift = 64 - target_bits, mask = (1U << slot_bits) - 1](std::uint64_t key) {
-    return key >> shift & mask;
+  const auto get_digit = [target_bits, mask = (1U << slot_bits) - 1](RunKey key) {
+    return get_key_target(key, target_bits) & mask;
   };
   Buffer<std::uint32_t> offsets = count_digits(keys, slot_bits, get_digit);
   sorted.resize(keys.count_values());
   keys.for_each_page([&](BucketContent::Page page) {
-    std::ranges::for_each(page, [get_digit, cursors = &offsets[1], output = sorted.data()](
-                                    std::uint64_t key) { output[cursors[get_digit(key)]++] = key; });
+    std::ranges::for_each(page, [get_digit, cursors = &offsets[1], output = sorted.data()](RunKey key) {
+      output[cursors[get_digit(key)]++] = key;
+    });
   });
 }
 
 /// Returns the entry of a sort key, without its flag.
-std::uint64_t make_entry(std::uint64_t key, unsigned target_bits, unsigned target_shift) {
-  return key << target_bits >> (target_bits - 1) | key >> (64 - target_bits) << target_shift;
+std::uint64_t make_entry(RunKey key, unsigned target_bits, unsigned target_shift) {
+  return static_cast<std::uint64_t>(key << target_bits >> (target_bits - 1)) |
+         get_key_target(key, target_bits) << target_shift;
 }
 
 unsigned get_entry_bytes(const RunFormat& format, unsigned slot_bits) {
@@ -58,6 +63,7 @@ unsigned choose_slot_bits(std::size_t entry_count, const IndexPartition::Layout&
   unsigned best_bits =
       layout.target_bits -
       std::min<unsigned>(get_bit_width(entry_count / layout.entries_per_slot), layout.target_bits);
+  best_bits = std::min(best_bits, 64 - layout.format.target_shift);  // An entry has at most 64 bits.
   for (unsigned slot_bits = best_bits; slot_bits-- > 0;) {
     if (count_bytes(slot_bits) < count_bytes(best_bits)) best_bits = slot_bits;
   }
@@ -74,8 +80,7 @@ IndexPartition::IndexPartition(std::size_t entry_count, const Layout& layout)
   entry_bytes_ = get_entry_bytes(layout.format, slot_bits_);
 }
 
-IndexPartition::IndexPartition(const BucketContent& sort_keys, const Layout& layout,
-                               Buffer<std::uint64_t>& buffer)
+IndexPartition::IndexPartition(const BucketContent& sort_keys, const Layout& layout, Buffer<RunKey>& buffer)
     : IndexPartition(sort_keys.count_values(), layout) {
   const std::size_t entry_count = sort_keys.count_values();
   entries_.resize(entry_count * entry_bytes_ + kSentinelBytes);
@@ -110,8 +115,8 @@ std::optional<IndexPartition> IndexPartition::sort_on_disk(const BucketContent& 
     while (partition.directory_.size() <= slot) partition.directory_.push_back(entry_count);
   };
   std::uint64_t previous_target = UINT64_MAX;
-  const auto append_entry = [&](std::uint64_t key) {
-    const std::uint64_t target = key >> (64 - layout.target_bits);
+  const auto append_entry = [&](RunKey key) {
+    const std::uint64_t target = get_key_target(key, layout.target_bits);
     extend_directory(target >> partition.slot_bits_);
     const std::uint64_t entry = make_entry(key, layout.target_bits, partition.target_shift_) |
                                 (std::exchange(previous_target, target) != target ? 1 : 0);
@@ -132,11 +137,10 @@ std::optional<IndexPartition> IndexPartition::sort_on_disk(const BucketContent& 
 /// A stable counting sort by the target without its low `ignored_bits`. Sets the directory.
 void IndexPartition::scatter_entries(const BucketContent& sort_keys, unsigned target_bits,
                                      unsigned ignored_bits) {
-  const unsigned key_shift = 64 - target_bits;
-  const auto get_digit = [=](std::uint64_t key) { return key >> key_shift >> ignored_bits; };
+  const auto get_digit = [=](RunKey key) { return get_key_target(key, target_bits) >> ignored_bits; };
   Buffer<std::uint32_t> offsets = count_digits(sort_keys, target_bits - ignored_bits, get_digit);
   const auto store_entry = [=, cursors = &offsets[1], entries = entries_.data(), target_shift = target_shift_,
-                            size = std::size_t{entry_bytes_}](std::uint64_t key) {
+                            size = std::size_t{entry_bytes_}](RunKey key) {
     const std::uint64_t entry = make_entry(key, target_bits, target_shift);
     // Two overlapping words leave the neighbors intact.
     const std::uint32_t last_word = get_low_bits(entry >> 8 * (size - sizeof last_word));

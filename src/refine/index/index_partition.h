@@ -43,12 +43,12 @@ class IndexPartition {
   using EntryVisitor = absl::FunctionRef<void(EntryPointer, std::size_t)>;
 
   /// The form in which the constructor takes a run. `packed_run` is from RunFormat::pack_run.
-  static std::uint64_t make_sort_key(StateId target, unsigned target_bits, std::uint64_t packed_run) {
-    return std::uint64_t{target} << (64 - target_bits) | packed_run;
+  static RunKey make_sort_key(StateId target, unsigned target_bits, std::uint64_t packed_run) {
+    return RunKey{target} << (kRunKeyBits - target_bits) | packed_run;
   }
 
   /// `buffer` is working memory.
-  IndexPartition(const BucketContent& sort_keys, const Layout& layout, Buffer<std::uint64_t>& buffer);
+  IndexPartition(const BucketContent& sort_keys, const Layout& layout, Buffer<RunKey>& buffer);
 
   /// Returns a partition whose entries are spilled to `writer`, or nothing if the disk refuses a write. Holds
   /// about `max_key_count` of `sort_keys` in memory, and the others in `space`.

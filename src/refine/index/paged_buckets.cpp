@@ -5,7 +5,7 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-constexpr std::size_t kValuesPerLine = 8;
+constexpr std::size_t kValuesPerLine = 64 / sizeof(RunKey);
 constexpr std::size_t kGroupCount = 16;
 constexpr std::size_t kPagesPerBucket = 32;
 constexpr std::size_t kMinPageSize = 64;
@@ -23,8 +23,7 @@ std::size_t BucketContent::count_values() const {
 }
 
 void BucketContent::for_each_page(absl::FunctionRef<void(Page)> visit) const {
-  for (const ScratchRecord& record : spilled_pages)
-    visit(record.read_bytes().reinterpret_as<std::uint64_t>());
+  for (const ScratchRecord& record : spilled_pages) visit(record.read_bytes().reinterpret_as<RunKey>());
   for (std::size_t index = 0; index < pages.size(); ++index) {
     const Page next_page = index + 1 < pages.size() ? pages[index + 1] : Page();
     for (std::size_t offset = 0; offset < std::min(next_page.size(), kMinPageSize); offset += kValuesPerLine)

@@ -10,9 +10,13 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
+/// The sort key of a run. With 64-bit IDs, 64 bits would leave a partition too few of the targets.
+using RunKey = DoubleId;
+inline constexpr unsigned kRunKeyBits = 8 * sizeof(RunKey);
+
 /// The values of one of PagedBuckets, in the order in which they were appended.
 struct BucketContent {
-  using Page = std::span<const std::uint64_t>;
+  using Page = std::span<const RunKey>;
 
   std::size_t count_values() const;
   /// Throws ScratchError.
@@ -22,12 +26,12 @@ struct BucketContent {
   std::vector<Page> pages;
 };
 
-/// Append-only lists of 64-bit values whose sizes are not known in advance. Growing arrays would copy the
+/// Append-only lists of values whose sizes are not known in advance. Growing arrays would copy the
 /// values and leave their old memory fragmented. Here a list is a sequence of small pages, which a group of
 /// consecutive buckets takes from common slabs, so that a group's memory is released in large pieces.
 class PagedBuckets {
  public:
-  using Value = std::uint64_t;
+  using Value = RunKey;
 
   /// `estimated_count` is for all buckets together, and affects only the page size.
   PagedBuckets(std::size_t bucket_count, std::size_t estimated_count);
