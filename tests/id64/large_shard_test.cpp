@@ -119,6 +119,29 @@ TEST_P(LargeEdgeIndexTest, FindsEachSource) {
   EXPECT_GE(source_count, shard.chunks.size());
 }
 
+TEST(LargeIndexPartitionTest, DirectoryTakesTheTargetBitsThatAnEntryCannotHold) {
+  constexpr unsigned kTargetBits = 31;
+  const RunFormat format(/*position_bits=*/25, /*set_bits=*/15);
+  const auto get_run_target = [](std::uint32_t position) { return mix_bits(position) >> (64 - kTargetBits); };
+  Buffer<RunKey> keys;
+  for (std::uint32_t position = 0; position < 100; ++position)
+    keys.push_back(IndexPartition::make_sort_key(get_run_target(position), kTargetBits,
+                                                 format.pack_run(position, 1, format.set_mask)));
+  Buffer<RunKey> buffer;
+  const IndexPartition partition({.pages = {keys}}, {format, kTargetBits, SIZE_MAX, 12}, buffer);
+  ScratchWindow window;
+  std::size_t count = 0;
+  partition.visit_targets(0, StateId{1} << kTargetBits, window,
+                          [&](EntryPointer entries, std::span<const StateId> targets) {
+                            for (std::size_t index = 0; index < targets.size(); ++index, ++count) {
+                              const IndexedRun run = format.get_run(entries + index);
+                              EXPECT_EQ(targets[index], get_run_target(run.first));
+                              EXPECT_EQ(run.symbol_set, format.set_mask);
+                            }
+                          });
+  EXPECT_EQ(count, keys.size());
+}
+
 TEST(LargeBlockLayoutTest, GivesEachBlockItsOwnSlot) {
   const RankShares shares(std::vector<MemoryShare>(800, kFullShare));
   for (const StateCount state_count : {(StateCount{1} << 32) + 1, kStateCount, kMaxStateCount}) {
