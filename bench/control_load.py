@@ -37,7 +37,8 @@ def read_raft_index(cluster_directory: Path) -> int:
     authority = cluster_directory / "authority"
     context = ssl.create_default_context(cafile=authority / "ca.pem")
     context.load_cert_chain(authority / "operator.pem", authority / "operator.key")
-    with closing(http.client.HTTPSConnection(node["host"], node["etcd_client_port"], context=context)) as etcd:
+    address = node["host"], node["etcd_client_port"]
+    with closing(http.client.HTTPSConnection(*address, context=context)) as etcd:
         etcd.request("POST", "/v3/maintenance/status", "{}")
         return int(json.load(etcd.getresponse())["raftIndex"])
 
@@ -93,7 +94,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--uploads", type=int, default=400, help="of one part each, to one job")
     parser.add_argument("--clients", type=int, default=150, help="that each submit a small job and wait")
-    parser.add_argument("--retained", type=int, default=1000, help="complete jobs beside a second batch of those")
+    parser.add_argument("--retained", type=int, default=1000, help="complete jobs beside a second batch")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--directory", type=Path, help="for temporary files")
     options = parser.parse_args()
@@ -102,7 +103,8 @@ def main() -> None:
         generate = (options.binaries[0], "generate", "random", "--states")
         parts = [Path(root) / f"part-{index}.dfa" for index in range(options.uploads)]
         for index, part in enumerate(parts):
-            measure_process(*generate, len(parts) * STATES_PER_PART, "--part", f"{index}/{len(parts)}", "-o", part)
+            measure_process(*generate, len(parts) * STATES_PER_PART, "--part", f"{index}/{len(parts)}",
+                            "-o", part)
         measure_process(*generate, STATES_PER_PART, "-o", small_input := Path(root) / "small.dfa")
         for binary in options.binaries * options.repeats:
             for workload, sample in measure_binary(binary, options, parts, small_input).items():

@@ -23,6 +23,9 @@ namespace {
 /// waiting client on every node, etcd serves at most 100 such reads a second.
 constexpr auto kMinProgressPollInterval = std::chrono::milliseconds(500);
 constexpr auto kProgressPollIntervalPerNode = std::chrono::milliseconds(10);
+/// A change of the queue position alone is reported this late.
+constexpr auto kMinQueuePollInterval = std::chrono::milliseconds(1000);
+constexpr auto kStartReportDelay = std::chrono::milliseconds(200);
 
 class NodeJobService : public JobService {
  public:
@@ -119,13 +122,22 @@ class NodeJobService : public JobService {
         std::max(kMinProgressPollInterval,
                  kProgressPollIntervalPerNode * std::ssize(node_.membership.get_view()->nodes));
     const auto wait_for_change = [&](const Job& job) {
-      node_.mirror.wait_for_change(job, std::min(deadline, Clock::now() + poll_interval));
+      const auto interval =
+          job.record.is_self_contained() ? std::max(poll_interval, kMinQueuePollInterval) : poll_interval;
+      node_.mirror.wait_for_change(job, std::min(deadline, Clock::now() + interval));
     };
     const auto snapshot = node_.mirror.get_snapshot();
-    // The progress of a running job is nearly always newer than the client's, so the wait comes first.
+    // The progress of a running job, and a busy queue, are nearly always newer than the client's status, so
+    // the wait comes first.
     if (const Job* known = snapshot->find_job(name);
-        known != nullptr && known->record.has_epoch() && known->revision <= revision)
+        known != nullptr && (known->record.has_epoch() || known->record.is_self_contained()) &&
+        known->revision <= revision)
       wait_for_change(*known);
+    // A small job ends within a moment of its start, and one answer then reports both.
+    const auto latest = node_.mirror.get_snapshot();
+    if (const Job* started = latest->find_job(name);
+        started != nullptr && started->record.has_epoch() && started->revision > revision)
+      node_.mirror.wait_for_change(*started, std::min(deadline, Clock::now() + kStartReportDelay));
     for (;;) {
       const Job job = read_status_job(name);
       // The progress of an upload is costly to read.

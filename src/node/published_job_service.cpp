@@ -71,13 +71,23 @@ class PublishedJobService : public JobService {
   }
 
   PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) override {
-    return get_published_answer(name, [&] { return service_->check_parts(name, job_id, check); });
+    PartCheckResult result;
+    const auto operation = [&] { return make_claim(result = service_->check_parts(name, job_id, check)); };
+    const auto shows_only_head = [&] {
+      return !result.is_sealed && result.part_count == 0 && result.symbol_hash.empty() &&
+             result.conflict.empty();
+    };
+    run_until_published(name, operation, Access::kOther, shows_only_head);
+    return result;
   }
 
   UploadSession begin_upload(const std::string& name, const PartRange& part,
                              const BeginOptions& options) override {
     if (options.job_id == 0) adopt_before_creation(name);
-    return get_published_answer(name, [&] { return service_->begin_upload(name, part, options); });
+    UploadSession session;
+    const auto operation = [&] { return make_claim(session = service_->begin_upload(name, part, options)); };
+    run_until_published(name, operation, Access::kOther, [&] { return !session.is_stored; });
+    return session;
   }
 
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
@@ -194,7 +204,9 @@ class PublishedJobService : public JobService {
 
   /// Calls `operation`, which must be idempotent, and then publishes the job. Repeats both if the answer is
   /// older than the first publication, or if a publication has adopted records that etcd had lost.
-  void run_until_published(const std::string& name, const ClaimingOperation& operation, Access access) {
+  /// If `shows_only_head` holds for the answer, the job need not be read once its head is published.
+  void run_until_published(const std::string& name, const ClaimingOperation& operation, Access access,
+                           const std::function<bool()>& shows_only_head = {}) {
     validate_job_name(name);
     PublicationResult first_result;
     for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
@@ -202,6 +214,8 @@ class PublishedJobService : public JobService {
       auto [claim, refusal, is_not_found] = run_operation(operation);
       if (access == Access::kStatus && is_not_found) claim = Claim{};
       PublicationDemand demand{{name}};
+      if (attempt == 0 && !refusal && shows_only_head && shows_only_head())
+        demand = make_head_demand(name, claim->job_id);
       if (access == Access::kStatus && !refusal) {
         if (attempt == 0) {
           demand.sufficient_head_revision = find_sufficient_head_revision(name, *claim);
@@ -249,11 +263,19 @@ class PublishedJobService : public JobService {
     return is_constant ? job->revision : 0;
   }
 
+  /// For an answer that shows only that the job has `job_id` and is uploading, or for 0 that there is none.
+  PublicationDemand make_head_demand(const std::string& name, JobId job_id) const {
+    if (job_id == 0) return {{name}, kAbsentHeadRevision};
+    const auto snapshot = node_.mirror.get_snapshot();
+    const Job* job = snapshot->find_job(name);
+    return {{name}, job != nullptr && job->id == job_id ? job->revision : 0};
+  }
+
   /// If etcd has lost a job, its adoption must come first: a new job would take its name and its other keys.
   void adopt_before_creation(const std::string& name) {
     validate_job_name(name);
     if (node_.membership.is_connected() && node_.mirror.get_snapshot()->find_job(name) == nullptr)
-      publications_.await_publication({{name}});
+      publications_.await_publication(make_head_demand(name, 0));
   }
 
   const std::unique_ptr<JobService> service_;

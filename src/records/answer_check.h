@@ -7,6 +7,9 @@
 
 namespace dfamin {
 
+/// As PublicationDemand::sufficient_head_revision: the job is read only if the members have one of that name.
+inline constexpr Revision kAbsentHeadRevision = -1;
+
 /// Of a completed publication.
 struct PublicationResult {
   Revision read_revision = 0;
@@ -16,6 +19,9 @@ struct PublicationResult {
   JobId job_id = 0;  ///< 0 if there is none.
   RecordStage stage = RecordStage::kDeleted;
   Revision job_revision = 0;  ///< The higher of those of its head and its progress.
+  /// The `latest_change_revision` of the latest publication that had completed when the demand arrived, if
+  /// that is known, or else of this one. No client can have learned of a later change before the demand.
+  Revision required_change_revision = 0;
 };
 
 /// What an answer says about the job of its request.
@@ -31,7 +37,7 @@ struct Claim {
   }
   /// Returns the lowest `status_revision` that includes `published`.
   Revision get_required_revision(const PublicationResult& published) const {
-    return std::max(published.job_revision, is_queued ? published.latest_change_revision : 0);
+    return std::max(published.job_revision, is_queued ? published.required_change_revision : 0);
   }
 };
 

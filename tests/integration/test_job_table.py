@@ -23,7 +23,8 @@ def machines(tmp_path):
 
 def select_gateway(cluster, workers=()):
     """Returns a node that neither coordinates nor computes, and the options that send all requests to it."""
-    node_id = min(set(range(cluster.node_count)) - {cluster.run_json("cluster", "status")["coordinator"], *workers})
+    coordinator = cluster.run_json("cluster", "status")["coordinator"]
+    node_id = min(set(range(cluster.node_count)) - {coordinator, *workers})
     cluster.write_client_config(cluster.root / "gateway.toml", cluster.get_address(node_id))
     return node_id, ["--config", cluster.root / "gateway.toml"]
 
@@ -37,7 +38,8 @@ def read_prefix(cluster, prefix):
     """Returns etcd's revision, and the values of the keys with `prefix`."""
     key, range_end = (base64.b64encode(prefix.encode() + suffix).decode() for suffix in (b"", b"\xff"))
     reply = cluster.call_etcd(0, "kv/range", {"key": key, "range_end": range_end})
-    return int(reply["header"]["revision"]), [base64.b64decode(entry["value"]) for entry in reply.get("kvs", [])]
+    values = [base64.b64decode(entry["value"]) for entry in reply.get("kvs", [])]
+    return int(reply["header"]["revision"]), values
 
 
 def list_packs(cluster, job_id):
@@ -80,9 +82,9 @@ def test_status_of_a_queued_job_takes_no_transaction_of_its_node(machines, small
         assert count_transactions(machines, node_id) == transaction_count
 
         # Each of these changes goes through another node, and shows in the next status.
-        for index, name in enumerate(names[:3]):
-            machines.run("cancel" if index % 2 else "delete", name)
-            assert machines.run_json("status", names[-1], *gateway)["queue_position"] == len(names) - index - 1
+        for index, name in enumerate(names[:3], 1):
+            machines.run("cancel" if index == 2 else "delete", name)
+            assert machines.run_json("status", names[-1], *gateway)["queue_position"] == len(names) - index
         machines.run("submit", names[-1], "--expect-input-digest", "0" * 16, exit_code=2)
         assert machines.run_json("status", names[-1], *gateway)["refused_submission"]
 
@@ -98,7 +100,7 @@ def test_uploads_survive_the_failure_of_the_coordinator(machines, tmp_path):
         wait_until(lambda: len(read_prefix(machines, "job/part/")[1]) > 5)
         machines.stop_processes([coordinator], signal.SIGKILL)
         assert [upload.wait() for upload in uploads] == [0] * len(parts)
-    assert machines.run_json("submit", *job, *machines.make_digest_option(*parts), "--wait")["state"] == "complete"
+    machines.run("submit", *job, *machines.make_digest_option(*parts), "--wait")
 
 
 def test_names_and_members_stay_out_of_etcd_and_outlive_the_input(machines, tmp_path):

@@ -1,6 +1,5 @@
 #include "job/transfer/upload_committer.h"
 
-#include "etcd/client/etcd_admin.h"
 #include "job/records/job_lifecycle.h"
 #include "tests/cluster/test_cluster.h"
 
@@ -52,18 +51,19 @@ class UploadCommitterTest : public ClusterTest {
  protected:
   UploadCommitterTest() {
     start_cluster(1);
+    committer_etcd_ = std::unique_ptr<EtcdClient>(new EtcdClient(connect_member(0)));
     job = create_job(get_etcd(0), "nightly", 7);
   }
 
   UploadCommitter make_committer(Clock::duration receipt_delay = 1h) {
-    return {get_etcd(0), {compare_create_revision(kFenceKey, 0), receipt_delay, /*activity_interval=*/1h}};
+    return {*committer_etcd_,
+            {compare_create_revision(kFenceKey, 0), receipt_delay, /*activity_interval=*/1h}};
   }
 
-  /// Each transaction is one entry of the Raft log, also if it only reads.
   std::uint64_t count_transactions(const std::function<void()>& run) {
-    const std::uint64_t raft_index = fetch_member_status(get_etcd(0)).raft_index;
+    const std::uint64_t initial_count = committer_etcd_->get_transaction_count();
     run();
-    return fetch_member_status(get_etcd(0)).raft_index - raft_index;
+    return committer_etcd_->get_transaction_count() - initial_count;
   }
 
   std::size_t count_parts(const Job& owner) { return read_part_records(get_etcd(0), owner.name).size(); }
@@ -72,6 +72,9 @@ class UploadCommitterTest : public ClusterTest {
   }
 
   Job job;
+
+ private:
+  std::unique_ptr<EtcdClient> committer_etcd_;  ///< The node's own client also does background work.
 };
 
 TEST_F(UploadCommitterTest, UploadsThatEndTogetherShareTransactions) {

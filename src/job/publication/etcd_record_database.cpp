@@ -21,8 +21,15 @@ std::vector<Operation> make_job_reads(const std::string& name) {
   std::vector<Operation> reads;
   for (const KeyMapping& key : list_stored_keys(keys)) reads.push_back(make_get(key.etcd_key));
   for (const KeyMapping& prefix : list_stored_prefixes(keys))
-    reads.push_back(make_count_prefix(prefix.etcd_key));
+    // With the count comes the first key, which is the only one of a small job.
+    reads.push_back(prefix.etcd_key == keys.part_prefix
+                        ? make_get_range(prefix.etcd_key, prefix.etcd_key + '\xff', 1)
+                        : make_count_prefix(prefix.etcd_key));
   return reads;
+}
+
+std::string get_entry_key(const KeyMapping& prefix, const KeyValue& entry) {
+  return prefix.entry_key + entry.key.substr(prefix.etcd_key.size());
 }
 
 Revision get_mod_revision(std::span<const KeyValue> entries) {
@@ -152,15 +159,22 @@ JobReading EtcdRecordDatabase::read_job(const TransactionResult& result, std::si
   }
   const StoredJob* known_job = known.find_job(reading.job.header.id);
   if (known_job != nullptr && known_job->header.generation != etcd_.get_generation()) known_job = nullptr;
-  for (const KeyMapping& prefix : list_stored_prefixes(keys))
-    read_prefix(prefix, result.key_counts.at(index++), result.revision, known_job, reading);
+  for (const KeyMapping& prefix : list_stored_prefixes(keys)) {
+    const std::vector<KeyValue>& entries = result.entries.at(index);
+    const std::size_t key_count = result.key_counts.at(index++);
+    if (entries.size() < key_count) {
+      read_prefix(prefix, key_count, result.revision, known_job, reading);
+      continue;
+    }
+    for (const KeyValue& entry : entries)
+      reading.job.entries[get_entry_key(prefix, entry)] = {entry.mod_revision, entry.value};
+  }
   return reading;
 }
 
 /// The prefix had `key_count` keys at `revision`. Those that were created later may be of another job.
 void EtcdRecordDatabase::read_prefix(const KeyMapping& prefix, std::size_t key_count, Revision revision,
                                      const StoredJob* known, JobReading& reading) {
-  if (key_count == 0) return;
   std::size_t known_count = 0;
   Revision known_revision = 0;
   if (known != nullptr) {
@@ -173,7 +187,7 @@ void EtcdRecordDatabase::read_prefix(const KeyMapping& prefix, std::size_t key_c
   std::size_t new_count = 0;
   const auto add_entry = [&](KeyValue entry) {
     if (entry.create_revision > revision) return;
-    const std::string key = prefix.entry_key + entry.key.substr(prefix.etcd_key.size());
+    const std::string key = get_entry_key(prefix, entry);
     new_count += known == nullptr || !known->entries.contains(key) ? 1 : 0;
     reading.job.entries[key] = {std::min(entry.mod_revision, latest_revision_), std::move(entry.value)};
   };

@@ -23,12 +23,15 @@ PublicationService::PublicationService(const NodeContext& node, RecordStore& sto
     : node_(node),
       store_(store),
       thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {
-  node_.transport.register_handler(
-      kAwaitPublicationMethod, [this](NodeId, const Bytes& request, const Responder& responder) {
-        const std::lock_guard lock(mutex_);
-        waiters_.push_back({decode_message<PublicationDemand>(request), responder});
-        wakeup_->notify_waiter();
-      });
+  node_.transport.register_handler(kAwaitPublicationMethod,
+                                   [this](NodeId, const Bytes& request, const Responder& responder) {
+                                     const std::lock_guard lock(mutex_);
+                                     Waiter waiter{decode_message<PublicationDemand>(request), responder};
+                                     if (waiter.demand.fencing_token == published_term_)
+                                       waiter.required_change_revision = published_change_revision_;
+                                     waiters_.push_back(std::move(waiter));
+                                     wakeup_->notify_waiter();
+                                   });
   serve_calls(node_.transport, kListRecordProblemsMethod, [this] { return list_problems(); });
 }
 
@@ -106,12 +109,18 @@ void PublicationService::publish_for(std::vector<Waiter> waiters, bool is_period
   std::string error;
   try {
     term_->publish_records(demands, is_periodic);
+    const std::lock_guard lock(mutex_);
+    published_term_ = term_->get_coordinator().fencing_token;
+    published_change_revision_ = term_->make_result({}).latest_change_revision;
   } catch (const std::exception& failure) {
     error = failure.what();
   }
   for (const Waiter& waiter : waiters) {
     if (error.empty()) {
-      waiter.responder.send_reply(encode_message(term_->make_result(waiter.demand)));
+      PublicationResult result = term_->make_result(waiter.demand);
+      result.required_change_revision =
+          waiter.required_change_revision.value_or(result.latest_change_revision);
+      waiter.responder.send_reply(encode_message(result));
     } else {
       waiter.responder.send_error(error);
     }

@@ -21,6 +21,7 @@ class PublicationService {
   struct Waiter {
     PublicationDemand demand;
     Responder responder;
+    std::optional<Revision> required_change_revision;  ///< See PublicationResult.
   };
 
   void run_loop(const std::stop_token& stop_token);
@@ -37,6 +38,8 @@ class PublicationService {
 
   mutable std::mutex mutex_;  ///< Guards the members of this group.
   std::vector<Waiter> waiters_;
+  Revision published_term_ = 0;             ///< The fencing token of the latest completed publication.
+  Revision published_change_revision_ = 0;  ///< Its `latest_change_revision`.
   std::vector<std::string> problems_;
   std::string error_;               ///< Of the latest publication, or empty.
   Clock::time_point success_time_;  ///< Of the latest publication, or else the start of the term.

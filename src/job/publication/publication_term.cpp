@@ -81,9 +81,10 @@ void PublicationTerm::add_demand(const PublicationDemand& demand, PublicationSco
   scope.compares_all_jobs |= demand.compares_all_jobs;
   for (const std::string& name : demand.job_names) {
     const StoredJob* job = publisher_.find_job(name);
-    if (demand.sufficient_head_revision == 0 || job == nullptr ||
-        job->header.revision < demand.sufficient_head_revision)
-      scope.query.job_names.insert(name);
+    const bool is_sufficient = job == nullptr ? demand.sufficient_head_revision == kAbsentHeadRevision
+                                              : demand.sufficient_head_revision > 0 &&
+                                                    job->header.revision >= demand.sufficient_head_revision;
+    if (!is_sufficient) scope.query.job_names.insert(name);
   }
 }
 

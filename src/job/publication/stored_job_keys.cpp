@@ -69,9 +69,9 @@ StoredJob decode_stored_head(const KeyValue& head) {
     header.end_id = mix_bits(std::bit_cast<std::uint64_t>(record.finished_at) + header.has_result) | 1;
     header.end_revision = job.revision;
   }
-  // Encoded anew, because the value that a release before 0.5.0 wrote lacks the job's ID.
-  const bool has_id = decode_record(head.value).value("job_id", JobId{0}) != 0;
-  return {std::move(header), {{kHeadKey, {job.revision, has_id ? head.value : encode_record(record)}}}};
+  // Encoded anew if decode_job has derived fields from the create_revision.
+  const bool is_portable = decode_record(head.value).value("creation_position", Revision{0}) != 0;
+  return {std::move(header), {{kHeadKey, {job.revision, is_portable ? head.value : encode_record(record)}}}};
 }
 
 Operation make_entry_operation(const StoredJob& job, const std::string& key) {

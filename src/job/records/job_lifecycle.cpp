@@ -43,12 +43,10 @@ IdUsage read_id_usage(EtcdClient& etcd, JobId job_id, const std::string& name = 
   throw JobConflictError(fmt::format("the ID {} belongs to job {}", job.id, job.name));
 }
 
-/// Returns nothing if the name or the ID is taken. The name was free at `read_revision`.
-std::optional<Job> insert_job(EtcdClient& etcd, const std::string& name, JobId job_id, JobRecord record,
-                              Revision read_revision) {
+/// Returns nothing if the name or the ID is taken.
+std::optional<Job> insert_job(EtcdClient& etcd, const std::string& name, JobId job_id, JobRecord record) {
   const JobKeys keys(name);
   record.job_id = job_id;
-  record.creation_position = read_revision + 1;
   const std::string value = encode_record(record);
   Transaction transaction{compare_id_is_unused(job_id),
                           {make_put(keys.record, value), make_put(get_id_lock_key(job_id), encode_record({})),
@@ -84,9 +82,8 @@ JobRecord make_new_record() {
 
 Job find_or_create_job(EtcdClient& etcd, const std::string& name, const JobRecord& initial) {
   for (;;) {
-    Revision revision = 0;
-    std::optional<Job> job = find_job(etcd, name, &revision);
-    if (!job) job = insert_job(etcd, name, generate_job_id(), initial, revision);
+    std::optional<Job> job = insert_job(etcd, name, generate_job_id(), initial);
+    if (!job) job = find_job(etcd, name);
     if (job) return std::move(*job);
   }
 }
@@ -116,8 +113,7 @@ Job create_job(EtcdClient& etcd, const std::string& name, JobId job_id, const Jo
       if (!erase_job(etcd, *other, std::move(conditions))) continue;
       spdlog::info("event=job_replaced job={} job_id={}", name, other->id);
     }
-    if (std::optional<Job> job = insert_job(etcd, name, job_id, initial, usage.revision))
-      return std::move(*job);
+    if (std::optional<Job> job = insert_job(etcd, name, job_id, initial)) return std::move(*job);
   }
 }
 

@@ -53,6 +53,7 @@ struct EpochPlan {
   std::uint64_t full_share_bytes = 0;  ///< The memory of a thread with a full share. See MemoryLayout.
   std::vector<MemoryShare> shard_shares;  ///< Empty if all are full.
   std::uint32_t latest_save_number = 0;   ///< That of the ProgressRecord when the epoch began.
+  bool has_progress = true;               ///< Whether the job had a ProgressRecord then.
 
   std::vector<NodeId> get_node_ids() const;
   MemoryShare get_share(const Participant& participant) const {
@@ -111,9 +112,10 @@ struct MemoryHistory {
 
 /// Changes only with the state or the epoch, so that all nodes can mirror it.
 struct JobRecord {
-  // decode_job derives the next two from the create_revision of a record that a release before 0.5.0 wrote.
-  JobId job_id = 0;
-  Revision creation_position = 0;  ///< Higher than that of the jobs that existed before this one's creation.
+  // If one of the next two is 0, decode_job sets it to the record's create_revision, and later writes keep
+  // it.
+  JobId job_id = 0;                ///< 0 before release 0.5.0.
+  Revision creation_position = 0;  ///< Higher than that of all earlier jobs.
   RowHashKey hash_key{};           ///< Zero before release 0.5.0: see load_hash_key.
   JobState state = JobState::kUploading;
   std::string reason;
@@ -276,7 +278,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Progress, phase, round, block_count, numbering_digest,
                                                 reached_state_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochPlan, participants, shard_count, batch_bytes,
-                                                full_share_bytes, shard_shares, latest_save_number)
+                                                full_share_bytes, shard_shares, latest_save_number,
+                                                has_progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemoryHistory, reduction_count, exhausted_bytes,
                                                 required_bytes, insufficient_thread_bytes, transfer_mode,
                                                 oom_kill_count, oom_kill_epoch)

@@ -112,10 +112,8 @@ std::vector<Operation> JobKeys::make_deletions() const {
 
 Job decode_job(const KeyValue& record_entry) {
   JobRecord record = update_estimate(decode_record(record_entry.value).get<JobRecord>());
-  if (record.job_id == 0) {
-    record.job_id = static_cast<JobId>(record_entry.create_revision);
-    record.creation_position = record_entry.create_revision;
-  }
+  if (record.job_id == 0) record.job_id = static_cast<JobId>(record_entry.create_revision);
+  if (record.creation_position == 0) record.creation_position = record_entry.create_revision;
   return {.name = record_entry.key.substr(std::string_view(kRecordPrefix).size()),
           .id = record.job_id,
           .create_revision = record_entry.create_revision,
@@ -123,14 +121,13 @@ Job decode_job(const KeyValue& record_entry) {
           .record = std::move(record)};
 }
 
-std::optional<Job> find_job(EtcdClient& etcd, const std::string& name, Revision* read_revision) {
+std::optional<Job> find_job(EtcdClient& etcd, const std::string& name) {
   const JobKeys keys(name);
   const auto result = etcd.commit_transaction(
       {.on_success = {make_get(keys.record), make_get(keys.progress),
                       make_get_range(keys.refusal_prefix, keys.upload_error, kMaxAttachedRefusalCount),
                       make_get(keys.activity), make_get(keys.symbol_hash), make_get(keys.upload_error),
                       make_get(kLatestChangeKey)}});
-  if (read_revision != nullptr) *read_revision = result.revision;
   if (result.entries[0].empty()) return std::nullopt;
   Job job = decode_job(result.entries[0][0]);
   attach_progress(job, result.entries[1]);
@@ -211,6 +208,7 @@ UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
   transaction.conditions.push_back(compare_mod_revision(keys.progress, job.progress_revision));
   if (update.record) {
     update.record->job_id = job.id;
+    update.record->creation_position = job.record.creation_position;
     update.record->epoch_number = job.record.epoch_number + 1;
     transaction.on_success.push_back(make_put(keys.record, encode_record(*update.record)));
     transaction.on_success.push_back(make_change_marker());

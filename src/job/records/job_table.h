@@ -65,8 +65,7 @@ struct JobKeys {
 /// Returns a job without progress.
 Job decode_job(const KeyValue& record_entry);
 
-/// `read_revision` receives that of the whole store, also if there is no such job.
-std::optional<Job> find_job(EtcdClient& etcd, const std::string& name, Revision* read_revision = nullptr);
+std::optional<Job> find_job(EtcdClient& etcd, const std::string& name);
 
 /// Throws JobNotFoundError unless the job exists and `job_id` is 0 or its ID.
 Job read_job(EtcdClient& etcd, const std::string& name, JobId job_id = 0);

@@ -76,7 +76,6 @@ std::vector<SegmentReceipt> read_saved_receipts(EtcdClient& etcd, const std::str
 
 std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
   std::vector<PartRecord> parts = read_part_records(etcd, job.name);
-  read_job(etcd, job.name, job.id);  // Proves that the parts are not those of a later job.
   std::vector<PartRange> runs;
   for (const PartRecord& part : parts) append_to_runs(runs, part.range);
   // The first two runs show the first gap.
@@ -84,7 +83,12 @@ std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
   std::vector<Part> descriptions;
   descriptions.reserve(runs.size());
   for (const PartRange& run : runs) descriptions.push_back(describe_part(run, "uploaded"));
-  validate_coverage(descriptions);
+  try {
+    validate_coverage(descriptions);
+  } catch (const InvalidInputError&) {
+    read_job(etcd, job.name, job.id);
+    throw;
+  }
   return parts;
 }
 

@@ -47,7 +47,8 @@ std::vector<SegmentReceipt> parse_saved_receipts(const nlohmann::json& batch);
 std::vector<SegmentReceipt> read_saved_receipts(EtcdClient& etcd, const std::string& name,
                                                 const PartRange& part);
 
-/// As read_part_records. Throws InvalidInputError if they leave a gap, or JobNotFoundError.
+/// As read_part_records, so they may be those of a later job of the same name. Throws InvalidInputError if
+/// they leave a gap, or then JobNotFoundError.
 std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job);
 
 /// Moves the `members` of `parts` into segments that last as long as the job's result, and returns when those

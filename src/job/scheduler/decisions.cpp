@@ -334,6 +334,7 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
   JobRecord record = job.record;
   record.plan = std::move(plan);
   record.plan.latest_save_number = job.progress.latest_save_number;
+  record.plan.has_progress = job.progress_revision != 0;
   record.interruption.clear();
   record.retry_at = 0;
   if (record.started_at == 0) record.started_at = unix_time;

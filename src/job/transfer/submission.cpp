@@ -147,18 +147,20 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
   const JobKeys keys(job.name);
   const std::optional<std::string> symbol_hash = identify_input(job, options);
   while (job.record.state == JobState::kUploading) {
+    // The update below proves that these are the parts of `job`.
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
     const std::uint64_t input_digest = compute_input_digest(node, job, parts, options);
     // The last part may have brought names since `job` was read.
-    const Job latest = read_job(node.etcd, job.name, job.id);
-    require_symbol_hash(latest, symbol_hash);
+    if (symbol_hash.value_or(job.symbol_hash) != job.symbol_hash)
+      job.symbol_hash = read_job(node.etcd, job.name, job.id).symbol_hash;
+    require_symbol_hash(job, symbol_hash);
     JobRecord record = job.record;
     record.state = JobState::kQueued;
     record.specification = admit_job(node, poller, stores.open_store(job, Retention::kInput), parts);
     record.specification.input_digest = input_digest;
     record.specification.has_input_digest = true;
     record.specification.has_metadata_segments =
-        !latest.symbol_hash.empty() ||
+        !job.symbol_hash.empty() ||
         std::ranges::any_of(parts, [](const PartRecord& part) { return part.member_list.size > 0; });
     record.specification.requested_worker_count = options.worker_count;
     record.specification.jump_mode = options.jump_mode;
@@ -171,7 +173,7 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
         .record = record,
         .operations = {make_delete_prefix(keys.receipt_prefix), make_delete_prefix(keys.unconfirmed_prefix)}};
     // Unlike its parts, a job's names can still change: from none to some.
-    if (latest.symbol_hash.empty()) update.conditions.push_back(compare_create_revision(keys.symbol_hash, 0));
+    if (job.symbol_hash.empty()) update.conditions.push_back(compare_create_revision(keys.symbol_hash, 0));
     if (update_job(node.etcd, job, std::move(update)) == UpdateOutcome::kApplied) {
       job.has_unconfirmed_upload = false;
       spdlog::info("event=job_accepted job={} state_count={} part_count={} input_bytes={} memory_bytes={}",

@@ -30,12 +30,13 @@ void UploadExpiry::expire_uploads() {
 void UploadExpiry::check_upload(const Job& job) {
   const JobKeys keys(job.name);
   const auto expiry = node_.config.upload_expiry;
-  IdlePeriod& period = periods_[job.name];
+  // Most uploads end before their first check is due.
+  IdlePeriod& period = periods_.try_emplace(job.name, IdlePeriod{.start_time = Clock::now()}).first->second;
   const auto get_duration = [&] { return std::chrono::floor<seconds>(Clock::now() - period.start_time); };
   const auto is_due = [&] {
     return get_duration() > period.saved_duration + expiry / kSavesPerExpiry || get_duration() >= expiry;
   };
-  if (period.activity_revision != 0 && !is_due()) return;
+  if (!is_due()) return;
   const std::optional<KeyValue> activity = node_.etcd.get_key(keys.activity);
   if (!activity) {
     // A job that was restored from the stored records has none.

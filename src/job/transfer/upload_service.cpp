@@ -127,6 +127,8 @@ PartCheckResult UploadService::check_parts(const std::string& name, JobId job_id
         fmt::format("parts: expected at most {}, in ascending order", kMaxCheckedPartCount));
   const PartRange* previous = nullptr;
   for (const PartRange& part : check.parts) validate_next_part(std::exchange(previous, &part), part);
+  // The publication shows whether the mirror was stale.
+  if (job_id == 0 && node_.mirror.get_snapshot()->find_job(name) == nullptr) return {};
   return serve_upload(name, job_id, [&](std::optional<Job> job) {
     if (!job) job = job_id == 0 ? find_job(node_.etcd, name) : read_job(node_.etcd, name, job_id);
     if (!job) return PartCheckResult();
@@ -142,11 +144,12 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
   validate_job_name(name);
   validate_next_part(nullptr, part);
   const auto snapshot = node_.mirror.get_snapshot();
-  if (const Job* known = snapshot->find_job(name);
-      known == nullptr || known->record.state == JobState::kUploading)
+  const Job* known = snapshot->find_job(name);
+  if (known == nullptr || known->record.state == JobState::kUploading)
     require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
   return serve_upload(name, options.job_id, [&](std::optional<Job> job) {
     if (!job && options.job_id != 0) job = read_job(node_.etcd, name, options.job_id);
+    if (!job && known != nullptr) job = find_job(node_.etcd, name);
     if (!job) {
       JobRecord initial = make_new_record();
       initial.records_symbol_names = options.is_checked;

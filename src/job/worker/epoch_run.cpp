@@ -239,7 +239,7 @@ void EpochRun::run_rank(Rank local_index) {
 
 std::optional<Checkpoint> EpochRun::start_committer() {
   // The mirror has no progress. No earlier epoch can change it any more.
-  const std::optional<Job> job = find_job(node_.etcd, job_.name);
+  const std::optional<Job> job = job_.record.plan.has_progress ? find_job(node_.etcd, job_.name) : job_;
   if (!job || job->revision != job_.revision) throw AbortedError("the epoch has ended");
   {
     const std::lock_guard lock(mutex_);
