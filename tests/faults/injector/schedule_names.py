@@ -34,6 +34,8 @@ GENERATORS_BY_PREFIX: dict[str, Callable[[int], Schedule]] = {
 }
 # Long enough for a non-voter to take over, and too short for it to replace the voter.
 COORDINATOR_OUTAGE = FaultStep("kill", "one", "coordinator", "immediate", 10)
+FIRST_RESULT = FaultStep("none", "one", "worker", "immediate", 0, True)
+ETCD_LOSS = FaultStep("erased_etcd", "all_voters", "voter", "commit", 0, True)
 # Its rounds continue after the first commit, so a paused committer has an older round than its successor.
 DEEP_WORKLOAD = "layered --states 120000 --symbols 4 --depth 15000"
 
@@ -95,6 +97,9 @@ NAMED_SCHEDULES = {
         FaultStep("loss_after_deleted_packs", "minority", "worker", "commit"),
         FaultStep("loss_after_damaged_headers", "minority", "worker", "commit"))),
     "loss_after_removal": Schedule(18, 7, (FaultStep("loss_after_removal", "minority", "worker", "commit"),)),
+    "erased_etcd": Schedule(23, 3, (FIRST_RESULT, ETCD_LOSS, ETCD_LOSS), workloads=(DEEP_WORKLOAD,)),
+    "erased_etcd_with_relays": Schedule(24, 13, (FIRST_RESULT, ETCD_LOSS)),
+    "old_etcd": Schedule(25, 5, (FaultStep("old_etcd", "all", "voter", "commit", 0, True),)),
     "cut_off_voter_majority": Schedule(
         26, 13, (FaultStep("restart_in_partition", "voter_majority", "coordinator", "commit", 20),)),
     "minority_partition": Schedule(

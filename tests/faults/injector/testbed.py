@@ -136,7 +136,7 @@ class Testbed:
                                       exit_code=process.returncode, error=process.stderr)
             return process if process.returncode == 0 else None
 
-        return poll_until(run_once, f"`cluster {arguments[0]} {arguments[1]}` succeeds").stdout
+        return poll_until(run_once, f"`cluster {' '.join(map(str, arguments))}` succeeds").stdout
 
     def _is_redundant(self) -> bool:
         nodes = [node for node in self.cluster_status["nodes"]
