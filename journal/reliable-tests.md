@@ -1,0 +1,65 @@
+# Tests that a faster engine cannot break
+
+**Problem.** Two causes made the Python tests unreliable, and both would grow with a faster engine.
+
+1. No test had cores of its own. Eight processes ran at once, each local cluster divided *all* cores among its nodes, and the limits are in wall time.
+   [Six schedules once timed out](fault-tests-beside-builds.md) with no logs kept, and two were excused from the progress rules.
+2. A test that needed a running job submitted a deep input and raced it. Two such tests had already lost, and both fixes only made the input deeper.
+   The script that records a release lost the same race when we first ran it on 0.4.0.
+
+## Pause points
+
+| option | verdict |
+| --- | --- |
+| deeper inputs | It fails again with each gain, and costs processor time. |
+| a key in `node.toml` | Released programs refuse unknown keys, and every way of starting a node would have to write it. |
+| an HTTP route | It is a production interface, and a restarted node forgets the pause. |
+| **a file in a directory that an environment variable names** | Every node of a test inherits it, and it outlasts restarts. Without the variable, it costs one `getenv` an epoch. |
+
+Only rank 0 pauses, in the sink that already sees each phase, step and checkpoint. The fault detector would exclude it as a straggler after 8 s, or as stuck after
+60 s, so its report says that it is paused. A short job never saves, so a pause that awaits a save makes the checkpoint timer always due.
+
+Two first versions were wrong.
+
+- A condition on the phase also matched checkpoints, whose phase is the *next* one. A job then paused in `reachability` although the test had asked for `rounds`.
+- A changed condition was checked again at the same point, so no test could go from one save to the next.
+
+The random schedules use no pause points: a job that stands still has no messages in flight. Their triggers can still miss a step that a faster engine
+shortens, which `REQUIRED_COVERAGE` reports.
+
+## Cores
+
+| option | verdict |
+| --- | --- |
+| four cores for each process | Most tests wait, so most cores idle. |
+| two pytest runs, with four and with two cores a process | Each has its own tail, and the split needs tuning. |
+| any free cores for each test | The cluster that a process shares among its tests would have to move with it. |
+| **two cores for each process; a marked test also locks its neighbor's** | One run, and nothing moves. |
+
+Single runs, while builds at idle priority and other tests used the rest of the 32-core machine:
+
+| schedules | cores each | result |
+| --- | --- | --- |
+| 26 small clusters with small jobs | 2 | all passed, in 20 minutes together |
+| `frequent2`, formerly excused | 4 | a new job in 17 s of the allowed 180; longest stall 1.4 s of 30 |
+| `unequal1`, formerly excused | 4 | new jobs in 29 and 67 s; longest stall 9.3 s |
+
+So the two needed no change of the product. No limit, seed or workload of a schedule changed.
+
+**A third cause.** One schedule failed with an empty `harness_error` after a correct history. The kernel's log showed a segmentation fault of Python in
+`pthread_rwlock_unlock`, on a second thread, at its exit. The only thread that had used OpenSSL was the daemon thread of the rejoin monitor, so we infer that its
+destructors ran after the library's cleanup. The harness now joins it, and reports the exit code.
+
+## Sleeps
+
+A sleep before "nothing happened" also passes if nothing ran. The test of a lost input now runs another job after its sleep, which a due retry would precede.
+A general counter of the runs of each `PeriodicTask` would serve the rest, but adds a metric for a few tests, so we left it out. The sleeps that remain are
+the durations of faults, and waits for a request or a periodic check that leaves no trace.
+
+## Continuous integration
+
+- The objects, the released programs and the passes of clang-tidy are cached outside the checkout. One source took 24 s to check, and 0.45 s from the cache.
+  The key is the content of all included files, not the preprocessor's output, which lacks `NOLINT` comments and macro definitions.
+- The package no longer builds alone: only `build/release` must be clean for its recipe.
+- The release build's unit tests run beside the other builds, and all unit tests use a process for every two cores instead of four.
+  They [mostly wait](continuous-integration.md). They are not pinned, because ranks on more cores give the sanitizers more interleavings.
