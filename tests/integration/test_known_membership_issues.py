@@ -60,8 +60,7 @@ def test_quorum_returns_if_a_voter_is_emptied_while_a_rebooted_one_rejoins(tmp_p
             pytest.fail("all nodes run, but have no quorum after 25 s")
 
 
-@mark_known_issue("the nodes of 0.1.0 and those of later releases do not see each other")
-def test_job_beside_a_coordinator_of_the_first_release_runs_or_has_a_reason(tmp_path, small_input):
+def test_job_beside_a_coordinator_of_the_first_release_is_refused_with_a_reason(tmp_path, small_input):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.node_binary = find_release_binary("0.1.0") or pytest.skip(MISSING_BINARY_MESSAGE)
         shutil.rmtree(cluster.directory)
@@ -76,8 +75,5 @@ def test_job_beside_a_coordinator_of_the_first_release_runs_or_has_a_reason(tmp_
         cluster.stop_processes(upgraded_nodes)
         cluster.start_processes(upgraded_nodes)
         cluster.write_client_config(cluster.config_file, cluster.get_address(upgraded_nodes[0]))
-        cluster.run("submit", "job", small_input)
-        time.sleep(8)
-        status = cluster.run_json("status", "job")
-        if status["state"] == "queued" and not status.get("reason"):
-            pytest.fail("the only job is still queued after 8 s")
+        submission = ("submit", "job", small_input, "--retry-timeout", 3)
+        wait_until(lambda: f"records: node {coordinator}" in cluster.run(*submission, exit_code=1).stderr)

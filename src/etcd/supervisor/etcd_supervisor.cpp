@@ -94,6 +94,7 @@ void EtcdSupervisor::complete_report(VoterReport& report) const {
   report.is_yielding = Clock::now() < yield_deadline_.load();
   report.is_connected = context_.get_cluster_state().is_connected;
   report.is_vote_overdue = Clock::now() > vote_time_.load() + kVoteTimeout;
+  report.is_voting = report.is_running && is_voting_;
   report.is_damaged = is_damaged_;
 }
 
@@ -177,6 +178,7 @@ void EtcdSupervisor::supervise_member() {
   next_scrub_time_ = {};
   unanswered_count_.reset();
   start_wait_time_ = Clock::now();
+  is_voting_ = false;
   status_ = {};
   const MemberObservation observation = observe_member(self);
   if (!resolve_missing_leader(observation)) start_member(observation);
@@ -278,10 +280,10 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   // The destructor aborts a running check, and then needs the index to renew the seal.
   if (status.raft_index == 0) status.raft_index = status_.raft_index;
   status_ = status;
+  is_voting_ = status.leader_id != 0 && !status.is_learner;
   gate_wait_start_time_.reset();
   // A member that cannot campaign, such as a learner, never forgets its last leader.
-  member_.record_leader(status.leader_id != 0 && !status.is_learner &&
-                        context_.get_cluster_state().is_connected);
+  member_.record_leader(is_voting_ && context_.get_cluster_state().is_connected);
   // A learner that has its log can vote, although it may serve no client for another 7 s.
   if (status.leader_id != 0) is_joining_ = status.is_learner;
   if (const RaftLogSummary log = member_.get_report().log; is_joining_ && log.position.index > 0) {
@@ -329,7 +331,7 @@ void EtcdSupervisor::scrub_database() {
 /// If it has done so, the damaged members are replaced one at a time.
 void EtcdSupervisor::stop_damaged_member(const VoterReport& self) {
   std::vector<VoterReport> voters = member_.collect_peer_reports(self.members);
-  std::erase_if(voters, std::not_fn(&VoterReport::has_leader));
+  std::erase_if(voters, std::not_fn(&VoterReport::is_voting));
   const auto intact_voter = std::ranges::find(voters, false, &VoterReport::is_damaged);
   if (intact_voter == voters.end()) return;
   if (status_.leader_id == status_.member_id)

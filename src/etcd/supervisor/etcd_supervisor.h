@@ -58,6 +58,7 @@ class EtcdSupervisor {
   Transport& transport_;
   MemberRequests requests_{transport_};
   std::atomic<bool> is_ready_ = false;
+  std::atomic<bool> is_voting_ = false;
   std::atomic<bool> is_damaged_ = false;
   std::atomic<Clock::time_point> vote_time_ = Clock::now();  // When the member last had or needed no vote.
   std::atomic<Clock::time_point> yield_deadline_{};          // Zero unless the member has yielded.

@@ -46,6 +46,7 @@ struct VoterReport {
   bool is_yielding = false;          ///< See list_voters_to_stop.
   bool is_connected = false;         ///< The node holds its lease.
   bool is_vote_overdue = false;      ///< The node reaches a quorum, but its member has long been outside it.
+  bool is_voting = false;            ///< The member has a leader, even if the node holds no lease.
   bool is_damaged = false;           ///< The member's database differs from those of the others.
 };
 
