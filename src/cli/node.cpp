@@ -25,14 +25,16 @@ void make_logging_asynchronous() {
       spdlog::async_overflow_policy::overrun_oldest));
 }
 
-/// Returns false after one of `stop_signals`, and true if the services must start again.
-bool run_services(const NodeConfig& config, const sigset_t& stop_signals) {
+/// Returns false after one of `stop_signals`, and true if the services must start again. `config` then has
+/// the present tokens.
+bool run_services(NodeConfig& config, const sigset_t& stop_signals) {
   constexpr timespec kPollInterval{.tv_nsec = 100'000'000};
-  const Node node(config);
+  Node node(config);
   while (!node.needs_restart()) {
     if (sigtimedwait(&stop_signals, nullptr, &kPollInterval) > 0) return false;
   }
   spdlog::info("event=services_restarting: etcd may lack writes that this node has seen");
+  config.tokens = node.get_tokens();
   return true;
 }
 
@@ -49,7 +51,7 @@ void run_node(const std::string& config_file) {
   configure_node_memory(config.memory_limit_bytes);
   const PeriodicTask idle_purge("purging idle memory", std::chrono::seconds(30), purge_idle_memory);
   const File lock = lock_node_directories(config);
-  while (run_services(config, stop_signals)) config.tokens = load_access_tokens(config.file);
+  while (run_services(config, stop_signals)) continue;
 }
 
 }  // namespace

@@ -27,6 +27,8 @@ class Node {
 
   /// See Membership::needs_restart.
   bool needs_restart() const { return membership_.needs_restart(); }
+  /// The last valid ones of node.toml.
+  AccessTokens get_tokens() { return access_.get_tokens(); }
 
  private:
   void collect_garbage();

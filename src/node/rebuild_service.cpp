@@ -65,14 +65,14 @@ RebuildService::~RebuildService() {
   store_thread_.join();
 }
 
-std::string RebuildService::request_rebuild(const RebuildRequest& request) {
+std::optional<RebuildError> RebuildService::request_rebuild(const RebuildRequest& request) {
   const std::lock_guard lock(mutex_);
   if (const auto error = errors_.find(request.id); error != errors_.end()) return error->second;
   if (!request_ && !is_fulfilled(request)) {
     request_ = request;
     rebuild_task_.request_run();
   }
-  return {};
+  return std::nullopt;
 }
 
 /// Like serve_calls, but `compute_reply` may wait for the disk.
@@ -124,16 +124,16 @@ void RebuildService::run_requested_rebuild() {
   const std::optional<RebuildRequest> request = request_;
   lock.unlock();
   if (!request) return;
-  std::string error_message;
+  std::optional<RebuildError> failure;
   try {
     run_rebuild(*request);
   } catch (const std::exception& error) {
     spdlog::error("event=rebuild_failed: {}", error.what());
-    error_message = error.what();
+    failure = {error.what(), dynamic_cast<const RebuildRefusedError*>(&error) == nullptr};
   }
-  if (is_fulfilled(*request) || !error_message.empty()) clear_rebuild_request(config_);
+  if (is_fulfilled(*request) || failure) clear_rebuild_request(config_);
   lock.lock();
-  if (!error_message.empty()) errors_[request->id] = error_message;
+  if (failure) errors_[request->id] = *failure;
   request_.reset();
 }
 
@@ -143,13 +143,28 @@ bool RebuildService::is_fulfilled(const RebuildRequest& request) const {
 
 void RebuildService::run_rebuild(const RebuildRequest& request) {
   spdlog::info("event=rebuild_started");
+  std::set<NodeId> nodes;
+  const std::optional<RebuiltRecords> records = collect_records(request, nodes);
+  if (!records) return;
+  const MemberList& members = records->members;
+  membership_.replace_etcd(
+      {members.generation, members.changes}, {nodes.begin(), nodes.end()},
+      [&](EtcdClient& etcd) { import_records(etcd, *records, config_.program_version); });
+  spdlog::info("event=rebuild_finished generation={} record_count={} accepted_data_loss={}",
+               members.generation.counter, records->jobs.size(), records->may_have_lost_records);
+}
+
+/// Returns nothing if another rebuild has fulfilled `request`, or the node stops. `nodes` receives those it
+/// asked.
+std::optional<RebuiltRecords> RebuildService::collect_records(const RebuildRequest& request,
+                                                              std::set<NodeId>& nodes) {
   const auto deadline = Clock::now() + request.wait_time;
   absl::BitGen random;
   for (int interruption_count = 0; !is_fulfilled(request) && !stop_source_.stop_requested();) {
     const bool is_last_attempt = Clock::now() >= deadline;
     try {
-      const std::set<NodeId> nodes = find_nodes(request);
-      const RebuiltRecords records = collect_records(
+      nodes = find_nodes(request);
+      return run_attempt(
           nodes,
           {.min_counter =
                std::max(request.generation, membership_.get_latest_voters().history.generation).counter,
@@ -159,16 +174,10 @@ void RebuildService::run_rebuild(const RebuildRequest& request) {
                  return request.no_disk_rollback ? 0 : storage::count_tolerated_losses(member_count);
                },
            .accepts_data_loss = request.accepts_data_loss && is_last_attempt});
-      const MemberList& members = records.members;
-      membership_.replace_etcd(
-          {members.generation, members.changes}, {nodes.begin(), nodes.end()},
-          [&](EtcdClient& etcd) { import_records(etcd, records, config_.program_version); });
-      return spdlog::info("event=rebuild_finished generation={} record_count={} accepted_data_loss={}",
-                          members.generation.counter, records.jobs.size(), records.may_have_lost_records);
     } catch (const RebuildRefusedError&) {
       if (is_last_attempt) throw;
     } catch (const UnavailableError& error) {
-      if (stop_source_.stop_requested()) return;
+      if (stop_source_.stop_requested()) break;
       if (++interruption_count == kMaxInterruptionCount) throw;
       spdlog::warn("the rebuild starts again: {}", error.what());
     }
@@ -177,6 +186,7 @@ void RebuildService::run_rebuild(const RebuildRequest& request) {
                                                               random, 0, kMaxRetryPauseMilliseconds)),
                 stop_source_.get_token());
   }
+  return std::nullopt;
 }
 
 /// The operator's directory, and this node's store, may lack later nodes.
@@ -198,7 +208,7 @@ std::set<NodeId> RebuildService::find_nodes(const RebuildRequest& request) {
   return nodes;
 }
 
-RebuiltRecords RebuildService::collect_records(const std::set<NodeId>& nodes, RebuildOptions options) {
+RebuiltRecords RebuildService::run_attempt(const std::set<NodeId>& nodes, RebuildOptions options) {
   Rebuild rebuild(nodes, std::move(options));
   while (!rebuild.get_result()) {
     if (stop_source_.stop_requested()) throw UnavailableError("the node is shutting down");

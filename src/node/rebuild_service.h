@@ -19,8 +19,8 @@ class RebuildService {
   ~RebuildService();
 
   /// Starts the rebuild unless one runs or has fulfilled `request`. Returns the error with which `request`
-  /// has failed, or an empty string. Does not block. Thread-safe.
-  std::string request_rebuild(const RebuildRequest& request);
+  /// has failed, if any. Does not block. Thread-safe.
+  std::optional<RebuildError> request_rebuild(const RebuildRequest& request);
 
  private:
   template <typename... Request>
@@ -32,8 +32,9 @@ class RebuildService {
   void run_requested_rebuild();
   bool is_fulfilled(const RebuildRequest& request) const;
   void run_rebuild(const RebuildRequest& request);
+  std::optional<RebuiltRecords> collect_records(const RebuildRequest& request, std::set<NodeId>& nodes);
   std::set<NodeId> find_nodes(const RebuildRequest& request);
-  RebuiltRecords collect_records(const std::set<NodeId>& nodes, RebuildOptions options);
+  RebuiltRecords run_attempt(const std::set<NodeId>& nodes, RebuildOptions options);
 
   const NodeConfig& config_;
   Transport& transport_;
@@ -43,7 +44,7 @@ class RebuildService {
   std::stop_source stop_source_;
   std::mutex mutex_;  // Guards the next two members.
   std::optional<RebuildRequest> request_;
-  std::map<std::uint64_t, std::string> errors_;  // By the ID of the request.
+  std::map<std::uint64_t, RebuildError> errors_;  // By the ID of the request.
   boost::asio::thread_pool store_thread_{1};
   PeriodicTask seal_task_;
   PeriodicTask rebuild_task_;

@@ -28,6 +28,11 @@ void AccessControl::set_tokens(AccessTokens tokens) {
                tokens_.read_only.size());
 }
 
+AccessTokens AccessControl::get_tokens() {
+  const std::lock_guard lock(mutex_);
+  return tokens_;
+}
+
 void AccessControl::authorize_request(const RequestHeader& header) {
   if (is_node_removed_()) throw UnavailableError(kRemovedNodeMessage);
   check_token(header);

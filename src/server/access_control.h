@@ -23,6 +23,7 @@ class AccessControl {
 
   /// Applies to the next request of every connection.
   void set_tokens(AccessTokens tokens);
+  AccessTokens get_tokens();
 
   /// Throws HttpError unless the request has a token: as a bearer token or, for GET only, as the password of
   /// basic authentication. A browser attaches the latter to cross-site requests too, so it may change

@@ -212,7 +212,8 @@ def run_documented_command(cluster, node_id, step):
     return subprocess.run(["sh", "-c", command], cwd=cluster.get_machine(node_id)).returncode
 
 
-def test_documented_backup_restores_the_cluster(tmp_path, small_input):
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_documented_backup_restores_the_cluster(tmp_path, small_input, is_rebuilt):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
         _, digest = complete_job(cluster, "job", small_input)
@@ -221,6 +222,9 @@ def test_documented_backup_restores_the_cluster(tmp_path, small_input):
             assert run_documented_command(cluster, node_id, "copy the data directory") == 0
         assert run_documented_command(cluster, 0, "copy the data directory") != 0  # The backup exists.
         cluster.start_all()
+        if is_rebuilt:
+            cluster.run_operator("recover")
+            cluster.start_all()
         cluster.run("delete", "job")
         complete_job(cluster, "later", small_input)
         cluster.stop_processes(range(3), signal.SIGTERM)

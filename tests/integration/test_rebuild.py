@@ -184,6 +184,38 @@ def test_interrupted_and_concurrent_rebuilds_lose_nothing(tmp_path, small_input)
         assert_downloads(cluster, "job", digest)
 
 
+def test_another_node_rebuilds_if_the_first_cannot_run_etcd(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "job", small_input)
+        destroy_etcd(cluster)
+        cluster.wrap_etcd([0], '[ "$1" = --version ] && exec etcd "$1"')
+        cluster.start_processes(range(3))
+        wait_until(lambda: cluster.get_job_code("job", 0))
+        assert "node 0 cannot rebuild" in cluster.run_operator("recover").stderr
+        assert_downloads(cluster, "job", digest)
+
+
+def test_job_resumes_after_the_machines_of_all_voters_are_destroyed(tmp_path, small_input):
+    with MachineCluster(tmp_path, 31) as cluster, JobPause("job", min_round=3, is_save=True) as pause:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "complete", small_input)
+        cluster.run("submit", "job", small_input, "--workers", 4)
+        committed_round = pause.wait_until_reached(cluster)["committed_round"]
+        cluster.start_all()
+        voters = [node["id"] for node in cluster.get_status()["nodes"] if node["voter"]]
+        cluster.stop_processes(voters)
+        for node_id in voters:
+            shutil.rmtree(cluster.get_machine(node_id))
+        cluster.run_operator("recover")
+        pause.release_job()
+        status = cluster.run_json("wait", "job")
+        assert status["attempt"] == 1 and status["recoveries"][0]["resumed_from_round"] >= committed_round
+        for name in ("complete", "job"):
+            assert_downloads(cluster, name, digest)
+        assert all(process.poll() is None for process in cluster.processes.values())
+
+
 def test_rebuilds_that_are_requested_of_several_stopped_nodes_end_in_one_cluster(tmp_path, small_input):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()

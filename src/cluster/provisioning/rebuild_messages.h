@@ -7,7 +7,7 @@
 namespace dfamin {
 
 inline constexpr MethodId kRebuildStatusMethod = 220;  ///< Empty request to RebuildStatus.
-inline constexpr MethodId kStartRebuildMethod = 221;   ///< RebuildRequest to its error, or an empty string.
+inline constexpr MethodId kStartRebuildMethod = 221;   ///< RebuildRequest to an optional RebuildError.
 
 /// Idempotent, so its sender repeats it until it gets an error or sees a later generation.
 struct RebuildRequest {
@@ -18,6 +18,11 @@ struct RebuildRequest {
   std::chrono::seconds wait_time{};
   bool accepts_data_loss = false;
   bool no_disk_rollback = false;
+};
+
+struct RebuildError {
+  std::string message;
+  bool is_local = false;  ///< Another node may succeed.
 };
 
 struct RebuildStatus {

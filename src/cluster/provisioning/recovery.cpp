@@ -2,6 +2,7 @@
 
 #include <absl/random/random.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <thread>
 
@@ -22,14 +23,24 @@ constexpr auto kCallTimeout = 2s;
 /// For nodes that the operator has only just started.
 constexpr auto kNodeWaitTime = 10s;
 
-/// Concurrent commands choose the same node. One of an earlier generation is about to restart its services.
-NodeId choose_rebuilding_node(const Statuses& statuses) {
-  return std::ranges::max_element(statuses, {},
-                                  [](const auto& entry) {
-                                    return std::tuple(entry.second.is_rebuilding, entry.second.generation,
-                                                      entry.second.is_member);
-                                  })
-      ->first;
+/// Sends `request` to one node that is not among `failed_nodes`. Adds that node to them if another may
+/// succeed.
+void send_request(Transport& transport, const RebuildRequest& request, Statuses statuses,
+                  std::set<NodeId>& failed_nodes) {
+  std::erase_if(statuses, [&](const auto& entry) { return failed_nodes.contains(entry.first); });
+  if (statuses.empty()) return;
+  // Concurrent commands choose the same node. One of an earlier generation is about to restart its services.
+  const NodeId node_id =
+      std::ranges::max_element(statuses, {}, [](const auto& entry) {
+        return std::tuple(entry.second.is_rebuilding, entry.second.generation, entry.second.is_member);
+      })->first;
+  const std::optional<RebuildError> error = call_peers<std::optional<RebuildError>>(
+      transport, {node_id}, kStartRebuildMethod, encode_message(request), kCallTimeout)[node_id];
+  if (!error) return;
+  const std::string message = fmt::format("node {} cannot rebuild etcd: {}", node_id, error->message);
+  if (!error->is_local || statuses.size() == 1) throw UnavailableError(message);
+  spdlog::warn("{}; trying another node", message);
+  failed_nodes.insert(node_id);
 }
 
 Generation find_latest_generation(const Statuses& statuses) {
@@ -63,6 +74,7 @@ std::vector<NodeId> recover_cluster(const ClusterDirectory& directory, const Rec
   Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});
   for (const NodeAddress& node : request.nodes) transport.set_peer_address(node.id, node.get_peer_address());
 
+  std::set<NodeId> failed_nodes;
   for (bool has_requested = false;; std::this_thread::sleep_for(kPollInterval)) {
     const Statuses statuses =
         call_peers<RebuildStatus>(transport, node_ids, kRebuildStatusMethod, {}, kCallTimeout);
@@ -80,12 +92,7 @@ std::vector<NodeId> recover_cluster(const ClusterDirectory& directory, const Rec
     }
     if (!statuses.empty() && !is_rebuilt) {
       if (!std::exchange(has_requested, true)) request.generation = generation;
-      for (const auto& [node_id, error] :
-           call_peers<std::string>(transport, {choose_rebuilding_node(statuses)}, kStartRebuildMethod,
-                                   encode_message(request), kCallTimeout)) {
-        if (!error.empty())
-          throw UnavailableError(fmt::format("node {} cannot rebuild etcd: {}", node_id, error));
-      }
+      send_request(transport, request, statuses, failed_nodes);
     }
     if (Clock::now() > start_time + options.timeout) {
       throw UnavailableError(fmt::format(
