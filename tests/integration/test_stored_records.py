@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import shutil
 import signal
 import time
@@ -159,6 +160,23 @@ def test_member_list_follows_additions_and_removals(tmp_path):
         wait_until(lambda: has_members([0, 1, 2, 3]))
         cluster.run_operator("remove", 3)
         wait_until(lambda: has_members([0, 1, 2]))
+
+
+def test_coordinator_resigns_if_live_members_do_not_answer_it(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        for config_file in cluster.directory.glob("node-*/node.toml"):
+            settings = re.sub(r"(?m)^failure_timeout_seconds = .*\n", "", config_file.read_text())
+            config_file.write_text(f"failure_timeout_seconds = 3600\n{settings}")
+        cluster.start_all()
+        assert cluster.get_job_code("job", 0) == 404
+        coordinator = cluster.get_status()["coordinator"]
+        peers = [cluster.processes[node_id] for node_id in {0, 1, 2} - {coordinator}]
+        for process in peers:
+            process.send_signal(signal.SIGSTOP)  # Its lease and its etcd member remain.
+        wait_until(lambda: "do not answer its publications" in cluster.read_log(coordinator))
+        for process in peers:
+            process.send_signal(signal.SIGCONT)
+        wait_until(lambda: cluster.get_job_code("job", coordinator) == 404)
 
 
 @pytest.mark.compute_bound

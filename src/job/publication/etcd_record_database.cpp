@@ -191,9 +191,11 @@ void EtcdRecordDatabase::read_prefix(const KeyMapping& prefix, std::size_t key_c
     new_count += known == nullptr || !known->entries.contains(key) ? 1 : 0;
     reading.job.entries[key] = {std::min(entry.mod_revision, latest_revision_), std::move(entry.value)};
   };
-  // During an upload, equal counts could also mean that etcd has lost one key and gained another.
+  // Equal counts can hide a change: during an upload, one lost and one new key, and by the end of a job of
+  // release 0.1.0, the hashes of its parts.
+  const RecordStage stage = reading.job.header.stage;
   if (known_count > 0 && known_count <= key_count && key_count - known_count <= kMaxChangeCount &&
-      (known_count < key_count || known->header.stage == RecordStage::kUploading)) {
+      (known_count < key_count || stage == RecordStage::kUploading || stage != known->header.stage)) {
     RangeResult changes = etcd_.get_changes(prefix.etcd_key, known_revision, stop_token_);
     latest_revision_ = std::max(latest_revision_, changes.revision);
     for (KeyValue& entry : changes.entries) add_entry(std::move(entry));

@@ -35,8 +35,11 @@ void MemberExchange::exchange_messages(const std::set<NodeId>& nodes) {
   const std::vector<Reply> replies = std::exchange(inbox_->replies, {});
   lock.unlock();
   const Clock::time_point now = Clock::now();
-  for (const Reply& reply : replies)
-    links_[reply.node] = {reply.result.error ? now + kRetryInterval : now, reply.result.error};
+  for (const Reply& reply : replies) {
+    Link& link = links_[reply.node];
+    link = reply.result.error ? Link{now + kRetryInterval, reply.result.error, link.first_unanswered_time}
+                              : Link();
+  }
   for (const Reply& reply : replies) {
     if (reply.result.error) continue;
     const auto decoded = decode_message<PublishReply>(reply.result.reply);
@@ -54,7 +57,9 @@ void MemberExchange::send_request(NodeId node, const Publisher::Call& call) {
   const std::optional<RecordComparison>& comparison = call.request.comparison;
   const bool is_large = request.size() > kMaxControlMessageSize ||
                         (comparison && comparison->requested_job_ids.size() > comparison->offer.jobs.size());
-  links_[node].next_call_time = Clock::time_point::max();
+  Link& link = links_[node];
+  link.next_call_time = Clock::time_point::max();
+  link.first_unanswered_time = std::min(link.first_unanswered_time, Clock::now());
   transport_.call_method(
       node, is_large ? Lane::kBulk : Lane::kControl, kPublishMethod, std::move(request),
       is_large ? kOfferTimeout : kStepTimeout,
@@ -63,6 +68,14 @@ void MemberExchange::send_request(NodeId node, const Publisher::Call& call) {
         inbox->replies.push_back({node, round_number, std::move(result)});
         wakeup->notify_waiter();
       });
+}
+
+std::set<NodeId> MemberExchange::list_silent_nodes(Clock::time_point time) const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (link.first_unanswered_time < time) nodes.insert(node);
+  }
+  return nodes;
 }
 
 std::map<NodeId, std::string> MemberExchange::list_errors() const {

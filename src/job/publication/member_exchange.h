@@ -33,6 +33,8 @@ class MemberExchange {
 
   /// The nodes whose latest call has failed, with the errors.
   std::map<NodeId, std::string> list_errors() const;
+  /// The nodes that have been called since before `time`, and have not answered.
+  std::set<NodeId> list_silent_nodes(Clock::time_point time) const;
 
  private:
   struct Reply {
@@ -47,6 +49,7 @@ class MemberExchange {
   struct Link {
     Clock::time_point next_call_time{};  ///< The maximum while a call is in progress.
     std::optional<std::string> error;
+    Clock::time_point first_unanswered_time = Clock::time_point::max();
   };
 
   void send_request(NodeId node, const Publisher::Call& call);

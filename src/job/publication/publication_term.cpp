@@ -2,6 +2,7 @@
 
 #include <absl/random/random.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "cluster/membership/records.h"
 #include "cluster/membership/stored_cluster_keys.h"
@@ -17,6 +18,9 @@ constexpr auto kMaxWaitInterval = 50ms;
 /// An adoption takes four rounds. More mean that etcd keeps changing or losing what is restored.
 constexpr int kMaxRoundCount = 16;
 constexpr std::size_t kMaxNamedCount = 10;
+/// Longer than the scheduler waits before it resigns for the same reason, because that also ends the epoch.
+constexpr auto kMaxSilenceDuration = 15s;
+constexpr auto kResignationDuration = 60s;
 
 std::uint64_t draw_random_id() { return absl::Uniform<std::uint64_t>(absl::BitGen()) | 1; }
 
@@ -24,6 +28,20 @@ std::string_view describe_refusal(PublishStatus status) {
   if (status == PublishStatus::kHigherGeneration) return "it belongs to a later rebuild of etcd";
   if (status == PublishStatus::kOtherMembers) return "etcd lacks a change of the members that it has stored";
   return "etcd has lost revisions that it has stored";
+}
+
+/// Another node may reach the members that hold their leases, but do not answer this one.
+void resign_if_cut_off(Membership& membership, const MemberList& members, const MemberExchange& exchange) {
+  const auto view = membership.get_view();
+  std::set<NodeId> nodes;
+  for (const auto& [node_id, node] : view->nodes) {
+    if (node.alive) nodes.insert(node_id);
+  }
+  if (!members.has_majority(nodes)) return;
+  for (const NodeId node : exchange.list_silent_nodes(Clock::now() - kMaxSilenceDuration)) nodes.erase(node);
+  if (members.has_majority(nodes)) return;
+  spdlog::warn("event=coordinator_resigned cause=\"most members do not answer its publications\"");
+  membership.resign_coordinator(kResignationDuration);
 }
 
 }  // namespace
@@ -60,8 +78,10 @@ void PublicationTerm::publish_records(std::span<const PublicationDemand> demands
     const Clock::time_point deadline = Clock::now() + kPublicationTimeout;
     for (exchange_messages(); !publisher_.has_majority() && !publisher_.needs_new_round();
          exchange_messages()) {
-      if (Clock::now() >= deadline || stop_token_.stop_requested())
+      if (Clock::now() >= deadline || stop_token_.stop_requested()) {
+        resign_if_cut_off(node_.membership, publisher_.get_records().get_members(), exchange_);
         throw UnavailableError(describe_missing_majority());
+      }
       wakeup_->wait_until(Clock::now() + kMaxWaitInterval);
     }
     if (publisher_.has_majority() && publisher_.finish_round()) return;
