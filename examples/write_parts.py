@@ -33,7 +33,8 @@ def encode_row(state: int) -> bytes:
 
 def write_part(path: Path, states: range) -> int:
     """Returns the part's share of the digest. It comes from the rows in memory, not from the file."""
-    header = HEADER.pack(b"DFATABLE", VERSION, SYMBOL_COUNT, STATE_COUNT, START_STATE, states.start, len(states))
+    header = HEADER.pack(b"DFATABLE", VERSION, SYMBOL_COUNT, STATE_COUNT, START_STATE,
+                         states.start, len(states))
     digest_share = xxh3_64_intdigest(header[12:32]) if 0 in states else 0
     with path.open("wb") as file:
         file.write(header)

@@ -46,7 +46,7 @@ class SortKey {
   constexpr High get_high() const { return High(static_cast<IntegerOfSize<High>>(word_ >> kLowBits)); }
   constexpr Low get_low() const { return Low(static_cast<IntegerOfSize<Low>>(word_)); }
   constexpr Word get_word() const { return word_; }
-  auto operator<=>(const SortKey&) const = default;
+  auto operator<=>(const SortKey&) const = default;  // NOLINT(modernize-use-nullptr): false positive.
 
  private:
   static constexpr unsigned kLowBits = sizeof(Word) * 8 / 2;

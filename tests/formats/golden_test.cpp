@@ -121,6 +121,15 @@ TEST_F(GoldenTest, Checkpoint) {
     EXPECT_TRUE(encode_checkpoint(decode_checkpoint(golden)) == encoded);
 }
 
+TEST_F(GoldenTest, CheckpointWith64BitIds) {
+  Checkpoint checkpoint{.input = {{StateNumber{1} << 40, 5, 7}, kDataset}, .id_width = IdWidth::k64};
+  checkpoint.block_counts = {2, StateNumber{1} << 33};
+  const Bytes encoded = encode_checkpoint(checkpoint);
+  expect_unchanged("checkpoint-id64", read_version(encoded), encoded);
+  for (const Bytes& golden : read_all_versions("checkpoint-id64"))
+    EXPECT_TRUE(encode_checkpoint(decode_checkpoint(golden)) == encoded);
+}
+
 // The encoders of pieces may improve within a version, so their bytes are not compared.
 TEST_F(GoldenTest, SegmentOfRows) {
   Automaton automaton{kShape, {kShape.symbol_count}};

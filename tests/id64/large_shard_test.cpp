@@ -53,7 +53,7 @@ class LargeShardTest : public testing::Test {
 
 TEST_F(LargeShardTest, ChunksSpanAllStates) {
   EXPECT_FALSE(shard.profile.shares_memory);
-  EXPECT_NEAR(shard.local_state_count, kStateCount / kMaxRankCount, kStateCount / kMaxRankCount / 4);
+  EXPECT_NEAR(1.0 * shard.local_state_count * kMaxRankCount / kStateCount, 1, 0.25);
   EXPECT_GT(shard.chunks.back().first_state, kStateCount / 8 * 7);
   for (const Chunk& chunk : shard.chunks) {
     const StateLocation location = placement.locate_state(chunk.first_state + 1);

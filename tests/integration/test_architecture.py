@@ -50,7 +50,7 @@ def depends_on_id_width(path):
 
 
 def list_id_module_files():
-    """Yields the sources and headers of the modules that are compiled for both ID widths, but not COMPILED_ONCE."""
+    """Yields the files of the modules that are compiled for both ID widths, except COMPILED_ONCE."""
     for list_path in SOURCE_DIRECTORY.glob("*/CMakeLists.txt"):
         if "dfamin_add_id_module" in (text := list_path.read_text()):
             compiled_once = {list_path.parent / name for name in re.findall(r"[\w/]+\.cpp", text)}
@@ -64,15 +64,17 @@ def test_code_that_depends_on_the_id_width_has_its_namespace():
     for path in paths - {ID_HEADER}:
         namespaces = re.findall(r"^namespace dfamin\b.*(?= \{)", path.read_text(), re.MULTILINE)
         is_compiled_twice = path.suffix == ".cpp" or depends_on_id_width(path)
-        assert namespaces and all(name.startswith(ID_NAMESPACE) == is_compiled_twice for name in namespaces), path
+        assert {name.startswith(ID_NAMESPACE) for name in namespaces} == {is_compiled_twice}, path
 
 
 def test_only_one_header_tests_the_id_width():
-    assert [path for path in SOURCE_DIRECTORY.rglob("*.*") if "DFAMIN_ID_BITS" in path.read_text()] == [ID_HEADER]
+    paths = [path for path in SOURCE_DIRECTORY.rglob("*.*") if "DFAMIN_ID_BITS" in path.read_text()]
+    assert paths == [ID_HEADER]
 
 
 def test_jobs_reach_the_id_widths_only_by_dispatch():
     for module in ["automaton", "api", "checkpoint", "job", "server", "client", "node"]:
         for path in (SOURCE_DIRECTORY / module).rglob("*.*"):
-            for name in re.findall(r'#include "((?:rows|shard|refine|renumber|verify|engine)/.*)"', path.read_text()):
+            text = path.read_text()
+            for name in re.findall(r'#include "((?:rows|shard|refine|renumber|verify|engine)/.*)"', text):
                 assert not depends_on_id_width(SOURCE_DIRECTORY / name), (path, name)

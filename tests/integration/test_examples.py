@@ -30,7 +30,8 @@ def run_nightly(cluster, *arguments, **variables):
 
 def test_part_writer_uses_version_2_for_a_large_automaton(dfamin, tmp_path):
     example = {"__name__": "write_parts"}
-    exec((EXAMPLES / "write_parts.py").read_text().replace("STATE_COUNT = 7000", "STATE_COUNT = 7 * 2**32"), example)
+    source = (EXAMPLES / "write_parts.py").read_text()
+    exec(source.replace("STATE_COUNT = 7000", "STATE_COUNT = 7 * 2**32"), example)
     for first_state in [0, 2**32 - 2]:
         share = example["write_part"](tmp_path / "part.dfa", range(first_state, first_state + 5))
         assert dfamin.run_json("info", tmp_path / "part.dfa")["digest_share"] == f"{share:016x}"

@@ -77,19 +77,22 @@ def write_encodings(directory, part, version):
 def test_version_2_of_a_small_automaton_converts_to_version_1(dfamin, tmp_path):
     part = make_part(5000, 0, 5000, symbol_count=3)
     for path in write_encodings(tmp_path, part, version=2):
-        assert dfamin.run_json("convert", path, "-o", tmp_path / "out.dfa")["digest"] == part.compute_digest_share()
+        report = dfamin.run_json("convert", path, "-o", tmp_path / "out.dfa")
+        assert report["digest"] == part.compute_digest_share()
         assert (tmp_path / "out.dfa").read_bytes() == part.encode_table(version=1)
 
 
 @pytest.mark.parametrize("symbol_count", [1, 4, 64])
 @pytest.mark.parametrize(("state_count", "first_state"), [
-    (2**32 - 2, 2**32 - 5002), (2**32 - 1, 2**32 - 5001), (2**33, 0), (2**33, 2**32 - 2500), (2**40, 2**40 - 5000)])
+    (2**32 - 2, 2**32 - 5002), (2**32 - 1, 2**32 - 5001), (2**33, 0), (2**33, 2**32 - 2500),
+    (2**40, 2**40 - 5000)])
 def test_info_reads_a_part_of_a_large_automaton(dfamin, tmp_path, state_count, first_state, symbol_count):
     part = make_part(state_count, first_state, 5000, symbol_count)
     for path in write_encodings(tmp_path, part, version=2):
         report = dfamin.run_json("info", path)
-        assert (report["state_count"], report["start_state"], report["first_state"], report["digest_share"]) == (
-            state_count, state_count - 1, first_state, part.compute_digest_share())
+        assert (report["state_count"], report["start_state"], report["first_state"]) == (
+            state_count, state_count - 1, first_state)
+        assert report["digest_share"] == part.compute_digest_share()
 
 
 @pytest.mark.parametrize("state_count", [300, 2**33])
@@ -101,7 +104,8 @@ def test_target_is_checked_with_all_its_bits(dfamin, tmp_path, state_count):
 
 
 def test_source_is_checked_with_all_its_bits(dfamin, tmp_path):
-    content = make_part(300, 0, 300, symbol_count=2).encode_edge_list(2) + struct.pack("<QIQ", 2**32 + 7, 0, 299)
+    content = make_part(300, 0, 300, symbol_count=2).encode_edge_list(2)
+    content += struct.pack("<QIQ", 2**32 + 7, 0, 299)
     process = dfamin.run("info", write_bytes(tmp_path / "part.edges", content), exit_code=2)
     assert f"state {2**32 + 7}: source is outside the part" in process.stderr
 
@@ -158,7 +162,8 @@ def test_job_takes_a_mix_of_versions(cluster, job_name, small_input, complete_jo
                 "c.dfa": parts[2].encode_table(1)}
     paths = [write_bytes(tmp_path / name, content) for name, content in contents.items()]
     status = cluster.run_json("submit", job_name, *paths, "--wait")
-    assert (status["input_digest"], status["digest"]) == (complete_job["input_digest"], complete_job["digest"])
+    assert status["input_digest"] == complete_job["input_digest"]
+    assert status["digest"] == complete_job["digest"]
 
 
 def test_job_keeps_64_bit_ids_across_a_recovery(start_cluster, small_input, tmp_path):

@@ -17,9 +17,10 @@ template <typename Word>
 concept HashWord = std::same_as<Word, std::uint64_t> || std::same_as<Word, Uint128>;
 
 auto concatenate_words(HashWord auto... words) {
-  std::array<std::uint64_t, (sizeof words + ...) / sizeof(std::uint64_t)> input;
+  constexpr std::size_t kElementBytes = sizeof(std::uint64_t);
+  std::array<std::uint64_t, (sizeof words + ...) / kElementBytes> input;
   std::size_t size = 0;
-  ((std::memcpy(&input[size], &words, sizeof words), size += sizeof words / sizeof(std::uint64_t)), ...);
+  ((std::memcpy(&input[size], &words, sizeof words), size += sizeof words / kElementBytes), ...);
   return input;
 }
 
