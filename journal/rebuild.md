@@ -75,6 +75,11 @@ A damaged leader now sends its database to a joining voter. No job is lost, but 
 a wrong checksum, the copy lacked the key, and the third member had it, so no two members confirmed the scrub. A wrong checksum now condemns
 its member without a comparison, and several damaged members are replaced one at a time.
 
+## Time
+
+`cluster recover` on a local cluster of five nodes, on four cores of an overloaded machine, three runs each: 4.5 to 7.5 s on a working cluster without
+jobs, and 9.4 to 10.0 s after 1,000 submissions and 100 deletions, with all databases deleted. Nothing above 31 nodes was run.
+
 ## Not done
 
 - A second etcd member still confirms every read, not only the writes and the publication's read. Only statuses are checked against a publication, so a

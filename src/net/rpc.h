@@ -62,7 +62,7 @@ void serve_calls(Transport& transport, MethodId method, auto compute_reply) {
 
 /// Waits for all `calls`, and returns the replies of the peers that answer.
 template <typename Reply>
-std::map<NodeId, Reply> collect_replies(std::map<NodeId, std::future<Bytes>> calls) {
+std::map<NodeId, Reply> collect_replies(std::map<NodeId, std::future<Bytes>>& calls) {
   std::map<NodeId, Reply> replies;
   for (auto& [peer, call] : calls) {
     try {
@@ -81,7 +81,7 @@ std::map<NodeId, Reply> call_peers(Transport& transport, const std::vector<NodeI
   std::map<NodeId, std::future<Bytes>> calls;
   for (const NodeId peer : peers)
     calls[peer] = transport.call_method(peer, Lane::kControl, method, request, timeout);
-  return collect_replies<Reply>(std::move(calls));
+  return collect_replies<Reply>(calls);
 }
 
 }  // namespace dfamin

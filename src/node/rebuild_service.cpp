@@ -219,7 +219,7 @@ RebuiltRecords RebuildService::run_attempt(const std::set<NodeId>& nodes, Rebuil
           transport_.call_method(node, is_page ? Lane::kBulk : Lane::kControl, kStoreQueryMethod,
                                  encode_message(query), is_page ? kPageCallTimeout : kReportCallTimeout);
     }
-    rebuild.finish_step(collect_replies<StoreReport>(std::move(calls)));
+    rebuild.finish_step(collect_replies<StoreReport>(calls));
   }
   return *rebuild.get_result();
 }

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "records/record_database.h"
 
 namespace dfamin {
@@ -21,7 +19,8 @@ std::set<NodeId> list_nodes(const Reports& reports) {
 /// to locate the segments of the others, and the one with the most jobs leaves the fewest to adopt.
 MemberList choose_member_list(const Reports& reports) {
   std::vector<const MemberList*> lists;
-  for (const StoreReport& report : std::views::values(reports)) {
+  for (const auto& entry : reports) {
+    const StoreReport& report = entry.second;
     if (std::ranges::none_of(lists, [&](const MemberList* list) { return *list == report.members; }))
       lists.push_back(&report.members);
   }
@@ -29,7 +28,8 @@ MemberList choose_member_list(const Reports& reports) {
     return std::pair(report.members.changes.count, report.job_count);
   };
   const StoreReport* chosen = nullptr;
-  for (const StoreReport& report : std::views::values(reports)) {
+  for (const auto& entry : reports) {
+    const StoreReport& report = entry.second;
     const bool is_followed = std::ranges::any_of(lists, [&](const MemberList* list) {
       const ListRelation relation = compare_member_lists(report.members, *list);
       return relation == ListRelation::kNewer || relation == ListRelation::kNewerByChange;
@@ -114,7 +114,7 @@ void Rebuild::finish_step(Reports reports) {
     case Step::kClusterRecords:
       return merge_cluster_records(reports);
     case Step::kJobs:
-      return merge_jobs(std::move(reports));
+      return merge_jobs(reports);
     case Step::kConfirm:
       return finish_confirmation(std::move(reports));
   }
@@ -157,7 +157,7 @@ void Rebuild::merge_cluster_records(const Reports& reports) {
   begin_step(Step::kJobs, reports, {StoreQuery::kJobs});
 }
 
-void Rebuild::merge_jobs(Reports reports) {
+void Rebuild::merge_jobs(Reports& reports) {
   require_unchanged_stores(reports);
   queries_.clear();
   for (auto& [node, report] : reports) {

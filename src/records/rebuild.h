@@ -66,7 +66,7 @@ class Rebuild {
   void finish_survey(const Reports& reports);
   void finish_promises(Reports reports);
   void merge_cluster_records(const Reports& reports);
-  void merge_jobs(Reports reports);
+  void merge_jobs(Reports& reports);
   void finish_confirmation(Reports reports);
 
   void begin_step(Step step, const Reports& recipients, const StoreQuery& query);
