@@ -26,6 +26,7 @@ def download_digest(cluster, name, directory):
     return cluster.run_json("info", directory / "result.dfa")["digest"]
 
 
+@pytest.mark.compute_bound
 @pytest.mark.parametrize("lost_node_ids", [range(11), range(20, 31)], ids=["first", "last"])
 def test_jobs_survive_the_loss_of_an_adjacent_third(start_cluster, small_input, lost_node_ids, tmp_path):
     cluster = start_cluster(31)
@@ -81,6 +82,7 @@ def test_lost_jobs_are_named_until_they_are_deleted(start_cluster, small_input, 
     wait_for_redundancy(cluster)
 
 
+@pytest.mark.compute_bound
 def test_result_is_unreachable_until_its_nodes_return(start_cluster, small_input, tmp_path):
     cluster = start_cluster(13)
     digest = cluster.run_json("submit", "finished", small_input, "--wait")["digest"]

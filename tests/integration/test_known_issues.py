@@ -23,6 +23,7 @@ def require_promise(is_kept, description):
         raise KnownIssueError(description)
 
 
+@pytest.mark.compute_bound
 def test_eleven_nodes_outlast_the_loss_of_five_voters(start_cluster):
     cluster = start_cluster(11)
 

@@ -196,6 +196,7 @@ def test_another_node_rebuilds_if_the_first_cannot_run_etcd(tmp_path, small_inpu
         assert_downloads(cluster, "job", digest)
 
 
+@pytest.mark.compute_bound
 def test_job_resumes_after_the_machines_of_all_voters_are_destroyed(tmp_path, small_input):
     with MachineCluster(tmp_path, 31) as cluster, JobPause("job", min_round=3, is_save=True) as pause:
         cluster.start_all()
