@@ -28,7 +28,9 @@ class Marks {
  public:
   explicit Marks(std::size_t size) : words_(size / 64 + 1, 0) {}
 
-  void prefetch_mark(std::size_t index) const { __builtin_prefetch(&words_[index / 64]); }
+  [[gnu::always_inline]] void prefetch_mark(std::size_t index) const {
+    __builtin_prefetch(&words_[index / 64]);
+  }
   /// Writes only a new mark, so that the threads share the cache line of a frequent one.
   void set_mark(std::size_t index) {
     const std::atomic_ref word(words_[index / 64]);
@@ -140,7 +142,8 @@ class RecordCheck {
     return state * rows_.symbol_count + symbol;
   }
 
-  void prefetch_transition(IdIndex::Endpoints hint, std::uint32_t symbol) const {
+  /// GCC drops a call of a function that only prefetches, unless it is inlined first.
+  [[gnu::always_inline]] void prefetch_transition(IdIndex::Endpoints hint, std::uint32_t symbol) const {
     if (std::max(hint.source, hint.target) >= ids_.size()) return;
     __builtin_prefetch(&ids_[hint.source]);
     __builtin_prefetch(&ids_[hint.target]);
