@@ -33,13 +33,13 @@ Both sides share `scan_records`. The Python reference covers that, and so does t
 ## Numbers
 
 docs/shards.md has the table: the whole command takes 2 to 4 times as long as with an edge list, and reading alone about 10 times. The load average
-was 85 to 120 on 32 cores, so the ranges are wide. The dense path gained no step: `ids` as an edge list took 2.6 to 3.5 s before and 2.6 to 3.3 s after.
+was 85 to 120 on 32 cores, so the ranges are wide. `minimize` of `ids` as an edge list took 2.6 to 3.5 s before and 2.6 to 3.3 s after.
 
 - In a profile of `info` on `ids`, the lookups of IDs take 30%, the check 21%, the table 13%, the ID set 10% and the digest 6%. Sorted records
   repeat their source 64 times, and the lookup does not use that yet.
 - The first check had no prefetch instruction: GCC dropped the calls of two functions that only prefetch. With `always_inline`, reading shuffled `sink`
   went from 13.3 to 16.9 s down to 8.6 to 11.8 s.
-- A large compressed file is decompressed three times on one thread, at 4.2 s for each pass over 2.4 GB. That is all of its reading time. Frames that declare their size
+- A large compressed file is decompressed three times on one thread, at 4.2 s for each pass over 2.4 GB. That is nearly all of its reading time. Frames that declare their size
   could be decompressed in parallel.
 - I expected generated files of similar size. With ranges of states as owners, one of eight gets 92% of `ids` and 41% of `sink`.
 

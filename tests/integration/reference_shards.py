@@ -34,10 +34,12 @@ class Records:
                 for state, pairs in itertools.groupby(sorted(set(self.matches)), key=lambda pair: pair[0])}
 
     def build_label_table(self) -> dict[tuple[int, ...], int]:
-        return {rules: label for label, rules in enumerate(sorted(set(self.list_rule_sets().values())), start=1)}
+        return {rules: label for label,
+                rules in enumerate(sorted(set(self.list_rule_sets().values())), start=1)}
 
     def format_label_table(self) -> str:
-        return "label,rule_id\n" + "".join(f"{label},{rule}\n" for rules, label in self.build_label_table().items()
+        return "label,rule_id\n" + "".join(f"{label},{rule}\n" for rules,
+                                           label in self.build_label_table().items()
                                            for rule in rules)
 
     def build_automaton(self) -> tuple[Rows, int]:
@@ -54,18 +56,22 @@ class Records:
 
 
 def encode_shard(records: Records, shard_index: int = 0, shard_count: int = 1) -> bytes:
-    header = SHARD_HEADER.pack(b"DFASHARD", 1, records.symbol_count, shard_index, shard_count, records.start_id,
+    header = SHARD_HEADER.pack(b"DFASHARD", 1, records.symbol_count, shard_index, shard_count,
+                               records.start_id,
                                len(records.matches), len(records.transitions), records.flags)
     return b"".join([header, *itertools.starmap(MATCH.pack, records.matches),
                      *itertools.starmap(TRANSITION.pack, records.transitions)])
 
 
 def decode_shard(content: bytes) -> Records:
-    _, _, symbol_count, _, _, start_id, match_count, transition_count, flags = SHARD_HEADER.unpack_from(content)
+    header = SHARD_HEADER.unpack_from(content)
+    _, _, symbol_count, _, _, start_id, match_count, transition_count, flags = header
     boundary = SHARD_HEADER.size + MATCH.size * match_count
     assert len(content) == boundary + TRANSITION.size * transition_count
-    return Records(symbol_count, start_id, flags, list(MATCH.iter_unpack(content[SHARD_HEADER.size:boundary])),
-                   list(TRANSITION.iter_unpack(content[boundary:])))
+    matches = [(state, rule) for state, rule in MATCH.iter_unpack(content[SHARD_HEADER.size:boundary])]
+    transitions = [(source, symbol, target) for source, symbol, target
+                   in TRANSITION.iter_unpack(content[boundary:])]
+    return Records(symbol_count, start_id, flags, matches, transitions)
 
 
 def write_shards(directory: Path, records: Records, shard_count: int, generator: random.Random) -> list[Path]:
@@ -94,7 +100,8 @@ def minimize_rows(rows: Rows, start_state: int) -> tuple[Rows, int, dict[int, in
     blocks = dict.fromkeys(sorted(reachable), 0)
     while True:
         numbers: dict[tuple[int, ...], int] = {}
-        refined = {state: numbers.setdefault((rows[state][0], *(blocks[target] for target in rows[state][1:])),
+        refined = {state: numbers.setdefault((rows[state][0],
+                                              *(blocks[target] for target in rows[state][1:])),
                                              len(numbers)) for state in blocks}
         if refined == blocks:
             return list(numbers), blocks[start_state], blocks

@@ -18,7 +18,8 @@ BYTE_CLASSES = "byte,symbol\n" + "".join(f"{byte},{b'abc'.find(byte) % 4}\n" for
 
 def make_rule(generator):
     prefix = [((0, 1, 2, 3), True)] if generator.random() < 0.7 else []
-    return prefix + [(tuple(generator.sample(range(4), generator.choice([1, 1, 2]))), generator.random() < 0.25)
+    return prefix + [(tuple(generator.sample(range(4), generator.choice([1, 1, 2]))),
+                      generator.random() < 0.25)
                      for _ in range(generator.randint(1, 5))]
 
 
@@ -38,9 +39,11 @@ def compile_rules(rules, generator):
     ids = {subsets[0]: generator.getrandbits(64)}
     records = Records(4, ids[subsets[0]], flags=1)
     for subset in subsets:
-        records.matches += [(ids[subset], rule_id) for rule_id, index in subset if index == len(rules[rule_id])]
+        records.matches += [(ids[subset], rule_id) for rule_id, index in subset
+                            if index == len(rules[rule_id])]
         for symbol in range(4):
-            target = close_subset({(rule_id, index + (not rules[rule_id][index][1])) for rule_id, index in subset
+            target = close_subset({(rule_id, index + (not rules[rule_id][index][1])) for rule_id,
+                                   index in subset
                                    if index < len(rules[rule_id]) and symbol in rules[rule_id][index][0]})
             if target and target not in ids:
                 ids[target] = generator.getrandbits(64)
@@ -53,14 +56,16 @@ def compile_rules(rules, generator):
 @pytest.mark.parametrize("seed", range(10))
 def test_run_agrees_with_regular_expressions(dfamin, tmp_path, seed):
     generator = random.Random(seed)
-    rules = {rule_id: make_rule(generator) for rule_id in [0, 2**32 - 1, *generator.sample(range(1, 10**6), 5)]}
+    rules = {rule_id: make_rule(generator)
+             for rule_id in [0, 2**32 - 1, *generator.sample(range(1, 10**6), 5)]}
     write_shards(shards := tmp_path / "shards", compile_rules(rules, generator), 3, generator)
     dfamin.run("minimize", shards, "-o", tmp_path / "a.dfa", "--output-label-table", tmp_path / "labels.csv")
     paths, expected = [tmp_path / f"payload-{index}" for index in range(100)], []
     for index, path in enumerate(paths):
         path.write_bytes(payload := bytes(generator.choices(b"aabbcc\0\n\xff", k=index % 20)))
         expected.append({"path": str(path), "rule_ids": [rule_id for rule_id in sorted(rules)
-                                                         if re.match(format_pattern(rules[rule_id]), payload)]})
+                                                         if re.match(format_pattern(rules[rule_id]),
+                                                                     payload)]})
     assert len({tuple(entry["rule_ids"]) for entry in expected}) > 2
 
     classes = ["--byte-classes", write_text(tmp_path / "classes.csv", BYTE_CLASSES)]
@@ -100,7 +105,8 @@ def find_changes_by_brute_force(old, new):
 def write_labelled_table(path, automaton, generator):
     """Gives each state with a rule a random label of its own, and returns the path of the label table."""
     labels = generator.sample(range(1, 8), len(automaton))
-    write_table(path, [(label if rules else 0, *targets) for label, (rules, targets) in zip(labels, automaton)])
+    write_table(path,
+                [(label if rules else 0, *targets) for label, (rules, targets) in zip(labels, automaton)])
     return write_text(path.with_suffix(".csv"), "".join(f"{label},{rule}\n" for label, (rules, _) in
                                                         zip(labels, automaton) for rule in rules))
 
@@ -136,7 +142,8 @@ def test_diff_compares_bytes_and_not_symbols(dfamin, tmp_path):
     assert dfamin.run_json("diff", path, path, *old, "--new-byte-classes", new, exit_code=1) == {
         "changed_rules": [{"rule_id": 5, "payload": "62", "reported_by": "new"}]}
     write_text(new, "97,0\n99,1\n")
-    assert "byte 98 has a symbol only in OLD" in dfamin.run("diff", path, path, *old, "--new-byte-classes", new,
+    assert "byte 98 has a symbol only in OLD" in dfamin.run("diff", path, path, *old, "--new-byte-classes",
+                                                            new,
                                                             exit_code=2).stderr
 
 
@@ -180,8 +187,9 @@ def test_labels_need_a_valid_table(dfamin, tmp_path, automaton_path, command, op
                                  write_text(tmp_path / "table.csv", content), exit_code=2).stderr
 
 
-@pytest.mark.parametrize("content, message", [("256,0\n", "byte"), ("0,2\n", "symbol"), ("byte,symbol\n", "no row"),
-                                              ("0,0\n0,1\n", "byte 0 has the symbols 0 and 1")])
+@pytest.mark.parametrize("content, message",
+                         [("256,0\n", "byte"), ("0,2\n", "symbol"), ("byte,symbol\n", "no row"),
+                          ("0,0\n0,1\n", "byte 0 has the symbols 0 and 1")])
 def test_invalid_byte_classes_are_refused(dfamin, tmp_path, automaton_path, content, message):
     error = dfamin.run("diff", automaton_path, automaton_path, "--labels-are-rule-ids", "--byte-classes",
                        write_text(tmp_path / "table.csv", content), exit_code=2).stderr
@@ -195,4 +203,5 @@ def test_tables_are_neither_ignored_nor_guessed(dfamin, tmp_path):
     for arguments in (["run", shard, payload], ["diff", shard, shard]):
         assert "label table is not used" in dfamin.run(*arguments, "--label-table", table, exit_code=2).stderr
     named = write_text(tmp_path / "a.att", "0 1 a\n1\n")
-    assert "add --byte-classes" in dfamin.run("run", named, payload, "--labels-are-rule-ids", exit_code=2).stderr
+    assert "add --byte-classes" in dfamin.run("run", named, payload, "--labels-are-rule-ids",
+                                              exit_code=2).stderr

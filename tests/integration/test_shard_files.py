@@ -65,13 +65,15 @@ def check_commands(dfamin, tmp_path, records, inputs, digest):
 @pytest.mark.parametrize("seed", range(40))
 def test_small_inputs_agree_with_the_reference(dfamin, tmp_path, seed):
     generator = random.Random(seed)
-    records = make_random_records(generator, generator.randint(1, 30), generator.randint(1, 4), flags=seed % 2)
+    records = make_random_records(generator, generator.randint(1, 30), generator.randint(1, 4),
+                                  flags=seed % 2)
     paths = write_shards(tmp_path / "input", records, generator.randint(1, 6), generator)
     check_commands(dfamin, tmp_path, records, generator.sample(paths, len(paths)), sum_digest_shares(paths))
 
 
-@pytest.mark.parametrize("shard_count, flags, compress", [(1, 0, bytes), (1, 1, compress_content), (7, 1, bytes),
-                                                          (3, 0, compress_content), (2, 0, gzip.compress)])
+@pytest.mark.parametrize("shard_count, flags, compress",
+                         [(1, 0, bytes), (1, 1, compress_content), (7, 1, bytes),
+                          (3, 0, compress_content), (2, 0, gzip.compress)])
 def test_threads_share_large_files(dfamin, tmp_path, shard_count, flags, compress):
     generator = random.Random(shard_count)
     records = make_random_records(generator, 30_000, 8, flags)
@@ -107,8 +109,10 @@ def test_wide_engine_writes_the_same_state_map(dfamin, tmp_path):
 @pytest.mark.parametrize("compress", [bytes, compress_content])
 def test_standard_input_is_one_of_the_shards(tmp_path, compress):
     first, second = write_shards(tmp_path / "input", COMPLETE, 2, random.Random(0))
-    process = subprocess.run([BINARY, "convert", first, "-", "-o", tmp_path / "a.dfa", "--output-label-table", "-"],
-                             input=compress(second.read_bytes()), capture_output=True, timeout=TIMEOUT_SECONDS)
+    process = subprocess.run([BINARY, "convert", first, "-", "-o", tmp_path / "a.dfa", "--output-label-table",
+                              "-"],
+                             input=compress(second.read_bytes()), capture_output=True,
+                             timeout=TIMEOUT_SECONDS)
     assert (process.returncode, process.stdout.decode()) == (0, COMPLETE.format_label_table())
     assert read_table(tmp_path / "a.dfa") == COMPLETE.build_automaton()
 
@@ -120,7 +124,8 @@ def test_info_reports_the_share_of_one_file_but_requires_a_whole_directory(dfami
     assert "digest" not in report
     first.unlink()
     assert "shard_index 0 is missing" in dfamin.run("info", tmp_path / "input", exit_code=2).stderr
-    assert "shard_index 0 is missing" in dfamin.run("minimize", second, "-o", tmp_path / "a.dfa", exit_code=2).stderr
+    assert "shard_index 0 is missing" in dfamin.run("minimize", second, "-o", tmp_path / "a.dfa",
+                                                    exit_code=2).stderr
 
 
 def encode_second(**changes):
@@ -162,8 +167,10 @@ INVALID_SHARDS = [
     (encode_second(transitions=[(WIDE_ID, 2, 7)]), f"1.shard: state {WIDE_NAME}: symbol is 2"),
     (encode_second(transitions=[(WIDE_ID, 1, 7)]),
      f"1.shard: state {WIDE_NAME}: conflict on symbol 1: target is 7, but another record has {WIDE_NAME}"),
-    (encode_second(transitions=[(MAX_ID, 0, 7)]), f"state {MAX_ID} (0x{MAX_ID:x}): transition on symbol 1 is missing"),
-    (encode_second(matches=[(0, 1)]), "state 0: transition on symbol 0 is missing from all shards (2 missing"),
+    (encode_second(transitions=[(MAX_ID, 0, 7)]),
+     f"state {MAX_ID} (0x{MAX_ID:x}): transition on symbol 1 is missing"),
+    (encode_second(matches=[(0, 1)]),
+     "state 0: transition on symbol 0 is missing from all shards (2 missing"),
 ]
 
 
@@ -205,13 +212,16 @@ def test_rule_ids_are_never_lost_silently(dfamin, tmp_path, shard_path, command)
     assert "--output-label-table" in dfamin.run(command, shard_path, *output).stderr
     assert dfamin.run(command, shard_path, *output, "--output-label-table", tmp_path / "a.csv").stderr == ""
     assert "input has no rule IDs" in dfamin.run(command, tmp_path / "a.dfa", "-o", tmp_path / "b.dfa",
-                                                 "--output-label-table", tmp_path / "b.csv", exit_code=2).stderr
+                                                 "--output-label-table", tmp_path / "b.csv",
+                                                 exit_code=2).stderr
 
 
 @pytest.mark.parametrize("output, table", [("a.csv", "a.csv"), ("a.csv", "a.labels.csv"), ("a.dfa", "a.json"),
-                                           ("a.dfa", "absent/a.csv"), ("a.shard", "a.csv"), ("a.dfz", "a.csv")])
+                                           ("a.dfa", "absent/a.csv"), ("a.shard", "a.csv"),
+                                           ("a.dfz", "a.csv")])
 def test_unusable_outputs_are_refused(dfamin, tmp_path, shard_path, output, table):
-    dfamin.run("convert", shard_path, "-o", tmp_path / output, "--output-label-table", tmp_path / table, exit_code=2)
+    dfamin.run("convert", shard_path, "-o", tmp_path / output, "--output-label-table", tmp_path / table,
+               exit_code=2)
     assert list(tmp_path.iterdir()) == [shard_path.parent]
 
 
@@ -226,14 +236,16 @@ def test_verify_explains_wrong_output(dfamin, tmp_path, shard_path, rows, start_
 
 def test_cluster_commands_give_a_convert_command_that_works(cluster, job_name, shard_path, monkeypatch):
     monkeypatch.chdir(shard_path.parent.parent)
-    for arguments in (["upload", job_name], ["submit", job_name], ["estimate", "--nodes", 3, "--memory-mib", 1024]):
+    for arguments in (["upload", job_name], ["submit", job_name],
+                      ["estimate", "--nodes", 3, "--memory-mib", 1024]):
         message = cluster.run(*arguments, shard_path, exit_code=2).stderr
         assert "a cluster does not take shard files" in message
     cluster.run(*shlex.split(message[message.index("convert /"):]))
     assert cluster.run_json("submit", job_name, "input.dfa.zst", "--wait")["minimal_state_count"] == 2
 
 
-@pytest.mark.parametrize("family, state_count, shard_count", [("ids", 5000, 3), ("sink", 3001, 7), ("cycle", 3, 5)])
+@pytest.mark.parametrize("family, state_count, shard_count",
+                         [("ids", 5000, 3), ("sink", 3001, 7), ("cycle", 3, 5)])
 def test_generated_shards_stand_for_the_generated_table(dfamin, tmp_path, family, state_count, shard_count):
     options = [family, "--states", state_count, "--symbols", 16]
     (directory := tmp_path / "input").mkdir()
