@@ -104,6 +104,7 @@ def test_long_outage_of_a_zone_on_half_full_disks(tmp_path):
         cluster.start_all()
         cluster.run("submit", "kept", kept_input, "--wait")
         cluster.grow_to(9)
+        time.sleep(REPLACEMENT_INTERVAL_SECONDS)  # From now on, an outage retires none of the nine.
         job_id = cluster.run_json("status", "kept")["job_id"]
         wait_until(lambda: not any(pack for disk in disks for pack in disk.glob(f"{job_id}-[!2]-*.pack")))
         stored_bytes = wait_until(lambda: None not in (sizes := list_stored_bytes(cluster)) and sizes)
