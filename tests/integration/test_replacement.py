@@ -80,6 +80,7 @@ def test_every_machine_is_replaced_in_turn(tmp_path, node_count):
         # The new machines can be operated, and restart without a tolerated loss.
         wait_until(lambda: cluster.get_status().get("fully_redundant"))
         cluster.run_operator("remove", 0)
+        assert len(cluster.load_config()["endpoints"]) == node_count
         cluster.stop_processes(cluster.processes)
         cluster.start_processes(range(node_count, 2 * node_count - (node_count + 1) // 3))
         assert download_digest(cluster, "complete") == digest
