@@ -52,11 +52,23 @@ Deleting all input that a seal does not name was not built: other writes to a se
 A node replays each version of which it has data, once after its start. It used to replay all versions to find its peers, which is quadratic; from 65 versions on, it asks all nodes instead.
 Nothing shortens the log. Hundreds of retained jobs from different versions of such a log would make a restart take minutes.
 
-Real nodes on one machine: see `tests/integration/test_replacement.py`.
+Real nodes ran side by side on four cores of one machine, at a load average above 100. Every machine was destroyed and replaced in turn, 30 s apart, with a complete,
+a paused running, a queued and an uploaded job, and a new job after each replacement. All results had the right digest, and the cluster became `fully_redundant`.
+
+```sh
+DFAMIN_FAILURE_TIMEOUT_SECONDS=4 DFAMIN_REPLACED_NODE_COUNTS=3,5,12,31 python3 -m pytest tests/integration/test_replacement.py -k turn
+```
+
+| nodes | 3 | 5 | 12 | 31 |
+| --- | --- | --- | --- | --- |
+| seconds of the whole test | 112 | 172 | 407 | 969 |
+
+Those inputs are small. In one more run, five nodes stored 194 MiB each at first and about 480 MiB at the end, while a job committed 347,000 rounds and each replacement
+coincided with an upload of 81 MB. The cluster was `fully_redundant` 30 s after the last replacement. Nothing was measured on a real network.
 
 ## What failed
 
 - Admission and the job reserve counted retired nodes as members that are down. After a replacement of all nodes they assumed whole copies on every node. No test of small
   inputs showed it; it was found by reading every use of `removed`.
 - Twelve real nodes kept their results, but never became `fully_redundant` again. A killed node still held its lease when its replacement registered, so the peak was 13.
-  The simulation has no leases, and showed the same only for machines that are added first.
+  The simulation has no leases, and showed the same only for machines that are added first. See [retirement](retirement.md) for the fix.

@@ -49,6 +49,7 @@ def replace_machine(cluster, node_id):
     add_machine(cluster)
 
 
+@pytest.mark.compute_bound
 @pytest.mark.parametrize("node_count", REPLACED_NODE_COUNTS)
 def test_every_machine_is_replaced_in_turn(tmp_path, node_count):
     cluster = create_cluster(tmp_path, node_count)
