@@ -12,6 +12,10 @@ import pytest
 from local_cluster import BINARY, PROJECT_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from small_automata import read_table, write_table, write_text
 
+# For install_proxy: the first half of `dfamin submit JOB INPUT [--job-id ID] ...`.
+UPLOAD_STEP = f'"{BINARY}" upload "$2" "$3" $(echo "$*" | grep -o -e "--job-id [0-9]*") >&2'
+EXIT_BEFORE_SEAL = f'if [ "$1" = submit ]; then {UPLOAD_STEP}; exit 124; fi'
+
 
 @pytest.fixture
 def digests(dfamin, tmp_path, monkeypatch):
@@ -140,14 +144,56 @@ def test_run_replaces_a_stale_upload_but_not_its_own(cluster, job_name, digests,
     assert read_table(Path("out.dfa"))[0] == [(0, 0)]
 
 
-@pytest.mark.parametrize("command", ["cancel", "delete"])
-def test_resumed_run_does_not_depend_on_its_job(start_cluster, digests, command):
+def test_upload_resumes_after_midnight(start_cluster, digests):
     cluster = start_cluster(1)
     arguments = ["0.dfa", digests[0], "out.dfa"]
-    search_path = install_proxy('[ "$1" != submit ] || exit 124')
-    assert run_nightly(cluster, *arguments, PATH=search_path, TZ="AAA+12") == 124
-    cluster.run(command, *list_job_names(cluster))
+    assert run_nightly(cluster, *arguments, PATH=install_proxy(EXIT_BEFORE_SEAL), TZ="AAA+12") == 124
+    [job_id] = [job["job_id"] for job in cluster.run_json("jobs")]
     assert run_nightly(cluster, *arguments, TZ="BBB-12") == 0
+    assert [(job["job_id"], job["state"]) for job in cluster.run_json("jobs")] == [(job_id, "complete")]
+
+
+@pytest.mark.parametrize("time_zone", ["AAA+12", "BBB-12"], ids=["same_day", "next_day"])
+@pytest.mark.parametrize("command", ["cancel", "delete"])
+def test_resumed_run_does_not_depend_on_its_job(start_cluster, digests, command, time_zone):
+    cluster = start_cluster(1)
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    assert run_nightly(cluster, *arguments, PATH=install_proxy(EXIT_BEFORE_SEAL), TZ="AAA+12") == 124
+    cluster.run(command, *list_job_names(cluster))
+    assert run_nightly(cluster, *arguments, TZ=time_zone) == 0
+
+
+@pytest.mark.parametrize("has_later_run_ended", [False, True])
+def test_repeated_run_leaves_its_job_name_to_a_later_run(cluster, job_name, digests, has_later_run_ended):
+    earlier, later = ([f"{label}.dfa", digests[label], "out.dfa", job_name] for label in range(2))
+    for arguments in (earlier, later):
+        assert run_nightly(cluster, *arguments, PATH=install_proxy(EXIT_BEFORE_SEAL)) == 124
+    if has_later_run_ended:
+        assert run_nightly(cluster, *later) == 0
+    assert run_nightly(cluster, *earlier) == 1
+    assert run_nightly(cluster, *later) == 0
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+
+
+@pytest.mark.parametrize("first_step", ["true", UPLOAD_STEP], ids=["before_upload", "after_upload"])
+def test_runs_of_one_input_share_the_default_job(start_cluster, digests, first_step):
+    cluster = start_cluster(1)
+    search_path = install_proxy(f'if [ "$1" = submit ]; then {first_step}; touch paused\n'
+                                'until [ -e second.dfa ]; do sleep 0.1; done; fi')
+    with start_nightly(cluster, "0.dfa", digests[0], "first.dfa", PATH=search_path) as first_run:
+        wait_until(Path("paused").exists)
+        assert run_nightly(cluster, "0.dfa", digests[0], "second.dfa") == 0
+        assert first_run.wait(TIMEOUT_SECONDS) == 0
+    assert Path("first.dfa").read_bytes() == Path("second.dfa").read_bytes()
+
+
+def test_run_replaces_a_default_job_that_has_refused_its_input(start_cluster, digests):
+    cluster = start_cluster(1)
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    assert run_nightly(cluster, "absent.dfa", *arguments[1:]) == 2
+    cluster.run("upload", *list_job_names(cluster), "1.dfa")
+    assert [run_nightly(cluster, *arguments) for _ in range(2)][1] == 0
+    assert read_table(Path("out.dfa"))[0] == [(0, 0)]
 
 
 def test_run_can_be_repeated_on_the_same_day(start_cluster, digests):
@@ -155,6 +201,8 @@ def test_run_can_be_repeated_on_the_same_day(start_cluster, digests):
     for label in [0, 1, 0]:
         assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa") == 0
         assert read_table(Path("out.dfa"))[0] == [(label, 0)]
+    for _ in range(2):
+        assert run_nightly(cluster, "1.dfa", digests[1].upper(), "out.dfa", "nightly-2020-01-01") == 0
 
 
 def test_duplicate_of_a_live_run_fails(cluster, job_name, digests):
