@@ -108,6 +108,7 @@ FORBIDDEN_EVENTS = [
     ("job_retained", [make_reply("status", 15, make_status("uploading", 0))]),
     ("job_retained", [make_reply("status", 25, make_status("running", job_id=2))]),
     ("deletion_final", [make_reply("delete", 50), make_reply("status", 60, make_status("complete"))]),
+    ("deletion_final", [make_reply("delete", 50), make_reply("status", 60, make_status("uploading", 0))]),
     ("deletion_final", [make_reply("delete", 50), make_reply("download", 60, files=FILES)]),
     ("committed_round", [make_reply("status", 25, make_status("running", 4), client="other")]),
     ("resumed_round", [make_reply("status", 25, make_recovered_status(4))]),

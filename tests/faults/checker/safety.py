@@ -81,9 +81,11 @@ def check_job_is_retained(job: JobHistory) -> Iterator[str]:
 
 def check_deletion_is_final(job: JobHistory) -> Iterator[str]:
     deletion_time = job.get_confirmation_time("delete")
+    sealed_ids = {entry.status["job_id"] for entry in job.observations
+                  if entry.status["state"] != "uploading"}
     for observation in job.observations:
         # A delayed copy of an upload request may create a new, empty job of the same name.
-        if observation.reply.start_time > deletion_time and observation.status["state"] != "uploading":
+        if observation.reply.start_time > deletion_time and observation.status["job_id"] in sealed_ids:
             yield f"deleted at {deletion_time:.3f}, but shown by {describe_reply(observation.reply)}"
     for reply in job.select_successes("download"):
         if reply.start_time > deletion_time:
