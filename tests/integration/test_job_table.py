@@ -103,7 +103,8 @@ def test_uploads_survive_the_failure_of_the_coordinator(machines, tmp_path):
     machines.run("submit", *job, *machines.make_digest_option(*parts), "--wait")
 
 
-def test_names_and_members_stay_out_of_etcd_and_outlive_the_input(machines, tmp_path):
+def test_names_and_members_stay_out_of_etcd_and_outlive_the_input(machines, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # `submit` saves named.syms there.
     names = [f"symbol-{index:0200}" for index in range(200)]
     (tmp_path / "named.att").write_text("".join(f"0 1 {name}\n" for name in names) + "1\n")
     parts = write_single_state_parts(tmp_path, range(300), 300)
