@@ -286,7 +286,8 @@ def test_digest_confirms_a_named_job_that_refused_other_rows_of_release_0_3_0(cl
     cluster.run("wait", job_name, *cluster.make_digest_option(path))
 
 
-def test_mixed_jobs_of_release_0_4_0_give_no_result(inputs, tmp_path):
+@pytest.mark.parametrize("rebuilds_etcd", [False, True])
+def test_mixed_jobs_of_release_0_4_0_give_no_result(inputs, tmp_path, rebuilds_etcd):
     old_parts, new_parts = inputs
     mixed_parts = [old_parts[0], new_parts[1]]
     cluster = LocalCluster(tmp_path / "cluster", 1)
@@ -304,11 +305,16 @@ def test_mixed_jobs_of_release_0_4_0_give_no_result(inputs, tmp_path):
 
         cluster.start_nodes()
         cluster.run("submit", "uploading", exit_code=2)
+        if rebuilds_etcd:
+            cluster.run("cluster", "recover", "--directory", cluster.directory)
         for command in (["wait"], ["download", "-o", "out.dfa"]):
             assert "release 0.4.0" in cluster.run(*command, "sealed", exit_code=2).stderr
         for name in ("uploading", "sealed"):
             cluster.run("submit", name, *cluster.make_digest_option(*new_parts), exit_code=2)
             cluster.run("submit", name, *cluster.make_digest_option(*mixed_parts))
+        if rebuilds_etcd:
+            cluster.run("cluster", "recover", "--directory", cluster.directory)
+        for name in ("uploading", "sealed"):
             cluster.run("wait", name)
     finally:
         cluster.stop_nodes()

@@ -65,7 +65,7 @@ Revision decode_cluster_reads(std::span<const std::vector<KeyValue>> entries, Re
 }
 
 std::vector<Operation> make_restoration_markers() {
-  return {make_put(kLatestRestorationKey, encode_record({})), make_change_marker()};
+  return {make_put(kLatestRestorationKey, encode_record({})), make_change_marker(), make_upload_marker()};
 }
 
 }  // namespace

@@ -17,9 +17,11 @@ inline constexpr std::chrono::seconds kPublicationTimeout{3};
 
 struct PublicationDemand {
   std::vector<std::string> job_names;  ///< The PublicationResult describes the first.
-  /// If not 0, the one job is not read from etcd if its stored head has at least this revision.
+  /// If not 0, a job is not read from etcd if its stored head has at least this revision.
   Revision sufficient_head_revision = 0;
   bool compares_all_jobs = false;
+  /// With `sufficient_head_revision`: the job is read all the same if it has stored keys besides its head.
+  bool expects_only_head = false;
   Revision fencing_token = 0;  ///< Of the coordinator that the sender knows. await_publication sets it.
 };
 

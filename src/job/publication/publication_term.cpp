@@ -104,7 +104,8 @@ void PublicationTerm::add_demand(const PublicationDemand& demand, PublicationSco
     const bool is_sufficient = job == nullptr ? demand.sufficient_head_revision == kAbsentHeadRevision
                                               : demand.sufficient_head_revision > 0 &&
                                                     job->header.revision >= demand.sufficient_head_revision;
-    if (!is_sufficient) scope.query.job_names.insert(name);
+    const bool has_unexpected_keys = demand.expects_only_head && job != nullptr && job->entries.size() > 1;
+    if (!is_sufficient || has_unexpected_keys) scope.query.job_names.insert(name);
   }
 }
 

@@ -49,7 +49,9 @@ std::vector<KeyMapping> list_stored_keys(const JobKeys& keys) {
 }
 
 std::vector<KeyMapping> list_stored_prefixes(const JobKeys& keys) {
-  return {{"part/", keys.part_prefix, 256}, {"symbols/", keys.symbol_content_prefix, 2}};
+  return {{"part/", keys.part_prefix, 256},
+          {"symbols/", keys.symbol_content_prefix, 2},
+          {"unconfirmed/", keys.unconfirmed_prefix, 64}};
 }
 
 RecordStage get_stage(const JobRecord& record) {

@@ -27,11 +27,11 @@ void record_reported_refusal(EtcdClient& etcd, const std::string& name, JobId jo
 void confirm_input(EtcdClient& etcd, Job& job) {
   if (job.refused_submission.empty() && !job.has_unconfirmed_upload) return;
   job.refused_submission.clear();
-  job.has_unconfirmed_upload = false;
   const JobKeys keys(job.name);
   // Unlike a deletion, an empty reason raises the revision of the status.
-  const Operation put = make_put(keys.refused_submission, encode_record({{"reason", ""}}));
-  write_refusal_keys(etcd, job, {put, make_delete_prefix(keys.unconfirmed_prefix)});
+  std::vector operations{make_put(keys.refused_submission, encode_record({{"reason", ""}}))};
+  if (std::exchange(job.has_unconfirmed_upload, false)) operations.push_back(keys.make_confirmation());
+  write_refusal_keys(etcd, job, std::move(operations));
 }
 
 }  // namespace dfamin

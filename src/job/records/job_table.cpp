@@ -38,11 +38,13 @@ void attach_progress(Job& job, std::span<const KeyValue> entries) {
 /// `entries` are in order of their keys, and may include those of other jobs.
 void attach_refusals(Job& job, std::span<const KeyValue> entries) {
   const JobKeys keys(job.name);
+  bool is_confirmed = false;
   for (auto entry = std::ranges::lower_bound(entries, keys.refusal_prefix, {}, &KeyValue::key);
        entry != entries.end() && entry->key.starts_with(keys.refusal_prefix); ++entry) {
     const nlohmann::json fields = decode_record(entry->value);
     if (entry->key.starts_with(keys.unconfirmed_prefix)) {
-      job.has_unconfirmed_upload = true;
+      is_confirmed |= entry->key == keys.unconfirmed_prefix;  // It precedes the marks.
+      job.has_unconfirmed_upload = !is_confirmed;
       continue;
     }
     if (entry->key == keys.legacy_upload) {

@@ -15,10 +15,14 @@ inline constexpr const char* kRecordPrefix = "mirrored/job/";
 inline constexpr const char* kProgressPrefix = "scrubbed/job/progress/";
 /// Is rewritten with each write or deletion of a record, and with each tombstone.
 inline constexpr const char* kLatestChangeKey = "mirrored/job-change";
+/// Is rewritten with each write of parts or symbol names. The coordinator commits uploads on condition that
+/// nobody else has, so it notices an adoption, and a commit of its own whose outcome was unknown.
+inline constexpr const char* kLatestUploadKey = "job/latest-upload";
 static_assert(std::string_view(kRecordPrefix).starts_with(kMirroredPrefix));
 static_assert(std::string_view(kProgressPrefix).starts_with(kScrubbedPrefix));
 
 inline Operation make_change_marker() { return make_put(kLatestChangeKey, encode_record({})); }
+inline Operation make_upload_marker() { return make_put(kLatestUploadKey, encode_record({})); }
 
 /// All keys of a job. Each write to them is conditional on the record, and they are deleted together, so a
 /// later job of the same name inherits none.
@@ -37,6 +41,8 @@ struct JobKeys {
   Compare compare_unchanged(const Job& job) const { return compare_mod_revision(record, job.revision); }
   /// Returns the operations that delete all of these keys.
   std::vector<Operation> make_deletions() const;
+  /// Clears Job::has_unconfirmed_upload.
+  Operation make_confirmation() const { return make_put(unconfirmed_prefix, encode_record({})); }
   Operation make_activity_update() const {
     return make_put(activity, encode_record({{"time", get_unix_time()}}));
   }
@@ -53,9 +59,11 @@ struct JobKeys {
   std::string data_status;
   std::string refused_submission;
   std::string upload_error;
-  std::string legacy_upload;        ///< See legacy_submission.h.
-  std::string unconfirmed_prefix;   ///< Only release 0.4.0 wrote it.
-  std::string ended_upload_prefix;  ///< Likewise.
+  std::string legacy_upload;  ///< See legacy_submission.h.
+  /// Of the marks of release 0.4.0. They stay, because an adoption would undo their deletion. A key that
+  /// equals this prefix overrides them.
+  std::string unconfirmed_prefix;
+  std::string ended_upload_prefix;  ///< Only release 0.4.0 wrote it.
   std::string symbol_hash;
   std::string symbol_content_prefix;  ///< By hash.
   std::string part_prefix;

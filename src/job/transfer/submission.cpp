@@ -169,9 +169,8 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
     record.specification.priority = options.priority;
     record.specification.queue_position = job.read_revision;
     record.submitted_at = get_unix_time();
-    JobUpdate update{
-        .record = record,
-        .operations = {make_delete_prefix(keys.receipt_prefix), make_delete_prefix(keys.unconfirmed_prefix)}};
+    JobUpdate update{.record = record, .operations = {make_delete_prefix(keys.receipt_prefix)}};
+    if (job.has_unconfirmed_upload) update.operations.push_back(keys.make_confirmation());
     // Unlike its parts, a job's names can still change: from none to some.
     if (job.symbol_hash.empty()) update.conditions.push_back(compare_create_revision(keys.symbol_hash, 0));
     if (update_job(node.etcd, job, std::move(update)) == UpdateOutcome::kApplied) {

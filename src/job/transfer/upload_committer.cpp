@@ -3,9 +3,6 @@
 namespace dfamin {
 namespace {
 
-/// Each commit rewrites it, on condition that no other one has. So a commit with an unknown outcome is either
-/// noticed by the next one, or never applied.
-constexpr const char* kCommitKey = "job/latest-upload";
 constexpr std::size_t kMaxLoadedTableCount = 64;
 constexpr std::chrono::minutes kTableIdleTimeout{5};
 
@@ -52,11 +49,12 @@ std::size_t UploadCommitter::load_tables(std::span<const UploadRequest> requests
         names.insert(request.job_name);
     }
     if (names.empty()) return request_count;
+    options_.adopt_lost_keys({names.begin(), names.end()});
     Transaction reads;
     for (const std::string& name : names)
       std::ranges::move(UploadTable::make_reads(name), std::back_inserter(reads.on_success));
     const std::size_t reads_per_table = reads.on_success.size() / names.size();
-    reads.on_success.push_back(make_get(kCommitKey));
+    reads.on_success.push_back(make_get(kLatestUploadKey));
     const TransactionResult result = etcd_.commit_transaction(reads);
     const bool had_tables = !tables_.empty();
     if (!observe_commit(result.entries.back()) && had_tables) continue;
@@ -82,8 +80,8 @@ void UploadCommitter::write_due_receipts(WriteBudget& budget) {
 
 bool UploadCommitter::commit_writes() {
   for (;;) {
-    Transaction transaction{{options_.fence, compare_mod_revision(kCommitKey, commit_revision_)},
-                            {make_put(kCommitKey, encode_record({}))}};
+    Transaction transaction{{options_.fence, compare_mod_revision(kLatestUploadKey, commit_revision_)},
+                            {make_upload_marker()}};
     std::vector<std::string> names;
     for (const auto& [name, table] : tables_) {
       if (table.get_pending_writes().empty()) continue;
@@ -93,7 +91,7 @@ bool UploadCommitter::commit_writes() {
       for (const auto& [key, write] : table.get_pending_writes()) transaction.on_success.push_back(write);
     }
     if (names.empty()) return true;
-    transaction.on_failure.push_back(make_get(kCommitKey));
+    transaction.on_failure.push_back(make_get(kLatestUploadKey));
     const TransactionResult result = etcd_.commit_transaction(transaction);
     if (result.succeeded) {
       commit_revision_ = result.revision;

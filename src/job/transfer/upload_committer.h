@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "job/transfer/upload_table.h"
 
 namespace dfamin {
@@ -9,6 +11,8 @@ struct UploadCommitterOptions {
   /// A receipt waits this long for the end of its part, which makes saving it needless.
   Clock::duration receipt_delay = std::chrono::seconds(1);
   Clock::duration activity_interval{};  ///< See UploadTable::apply_action.
+  /// Runs before these jobs are read. If etcd has lost a part, another one would otherwise replace it.
+  std::function<void(std::vector<std::string> job_names)> adopt_lost_keys = [](auto) {};
 };
 
 /// Checks the requests of all uploads in memory, and commits their writes together. Not thread-safe.

@@ -76,10 +76,15 @@ UploadCommitter& UploadCoordinator::get_committer() {
     throw UnavailableError(fmt::format("node {} is not the coordinator", node_.config.address.id));
   if (std::exchange(term_, *view->coordinator) != *view->coordinator || !committer_) {
     const Clock::duration expiry = node_.config.upload_expiry;
+    const auto adopt_lost_keys = [this](std::vector<std::string> job_names) {
+      publications_.await_publication(
+          {.job_names = std::move(job_names), .sufficient_head_revision = 1, .expects_only_head = true});
+    };
     committer_.emplace(node_.etcd,
                        UploadCommitterOptions{.fence = term_.get_fence(),
                                               .activity_interval = std::min(expiry / kActivityWritesPerExpiry,
-                                                                            kMaxActivityInterval)});
+                                                                            kMaxActivityInterval),
+                                              .adopt_lost_keys = adopt_lost_keys});
   }
   return *committer_;
 }

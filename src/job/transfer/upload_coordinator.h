@@ -2,6 +2,7 @@
 
 #include "base/periodic_task.h"
 #include "job/node_context.h"
+#include "job/publication/publication_client.h"
 #include "job/transfer/upload_committer.h"
 
 namespace dfamin {
@@ -29,6 +30,7 @@ class UploadCoordinator {
   UploadCommitter& get_committer();
 
   const NodeContext node_;
+  PublicationClient publications_{node_};
   std::mutex mutex_;  ///< Guards the next two members, which have equal sizes.
   std::vector<UploadRequest> requests_;
   std::vector<Responder> responders_;
