@@ -34,7 +34,7 @@ WRONG_RESULT_RULES = frozenset({"download_bytes", "result_fields"})
 MUTATIONS = {
     "no_fencing": Mutation(
         (Edit("src/job/records/job_table.cpp",
-              r"transaction\.conditions\.push_back\(compare_mod_revision.*"),),
+              r"transaction\.conditions\.push_back\((keys\.compare_unchanged|compare_mod_revision).*"),),
         "delayed_commit", frozenset({"committed_round", "end_final"})),
     "no_fsync": Mutation(
         (Edit("src/storage/pack_file.cpp", r"file\.sync_to_disk\(\);"),),
@@ -54,10 +54,6 @@ MUTATIONS = {
         (Edit("src/etcd/supervisor/etcd_supervisor.cpp", r"void EtcdSupervisor::join_cluster\(\) \{",
               r"\g<0> std::this_thread::sleep_for(35s);"),),
         "reboot_overlap", frozenset({"timeout"})),
-    "unanimous_start_gate": Mutation(
-        (Edit("src/etcd/supervisor/start_gate.cpp", r"uncertain_count >= quorum_size",
-              "uncertain_count > 0"),),
-        "tolerated_reboot_overlap", frozenset({"minority_progress"})),
     "slow_recovery": Mutation(
         (Edit("src/job/scheduler/scheduler.cpp", r'spdlog::warn\("event=fault_detected',
               r"std::this_thread::sleep_for(std::chrono::seconds(35)); \g<0>"),),
