@@ -14,7 +14,7 @@ repeat after a rollback, so two jobs could share an ID, and a record could not b
 | Records of earlier releases | rewrite them at the upgrade; derive the ID when decoding | Derive. A rewrite ends a running epoch, and needs a migration step that can be interrupted. Any later write stores the ID. |
 | The condition "this job still exists" | a key for each ID; a comparison of values; the `create_revision` that the writer has read | The last. It is never stored, and old jobs need no new key. |
 | Replacing an unsealed job | one transaction; two | Two. etcd refuses to delete and write a key in one, and a write in place would keep the `create_revision`. |
-| Order of `jobs` | `created_at`; a stored revision | The revision that the creator had read, since clocks differ. |
+| Order of `jobs` | `created_at`; a stored revision | The revision of the creation, since clocks differ. Every copy of the record keeps it as a field. |
 | Tombstones in the mirror | yes; no | No. The mirror is copied at each change, and tombstones never go. |
 
 **What else relied on the order of IDs**, found by searching for their uses: the abort of requests for deleted jobs, the

@@ -50,15 +50,18 @@ void JobMirror::interrupt_waits() {
 
 void JobMirror::decode_jobs(const MirrorSnapshot& mirror) {
   const auto previous = get_snapshot();
+  auto known = previous->jobs.begin();  // Both maps are in order of the names.
   JobSnapshot snapshot{.revision = mirror.get_revision()};
   for (const auto& [key, entry] : mirror.get_entries()) {
     if (key.starts_with(kHistoryPrefix)) snapshot.history.push_back(decode_record(entry.value));
     if (key == kLatestChangeKey) snapshot.change_revision = entry.mod_revision;
     if (!key.starts_with(kRecordPrefix)) continue;
-    const std::string name = key.substr(std::string_view(kRecordPrefix).size());
-    const auto known = previous->jobs.find(name);
-    const bool is_unchanged = known != previous->jobs.end() && known->second->revision == entry.mod_revision;
-    snapshot.jobs[name] = is_unchanged ? known->second : std::make_shared<Job>(decode_job(entry));
+    const std::string_view name = std::string_view(key).substr(std::string_view(kRecordPrefix).size());
+    while (known != previous->jobs.end() && known->first < name) ++known;
+    const bool is_unchanged = known != previous->jobs.end() && known->first == name &&
+                              known->second->revision == entry.mod_revision;
+    snapshot.jobs.emplace_hint(snapshot.jobs.end(), name,
+                               is_unchanged ? known->second : std::make_shared<Job>(decode_job(entry)));
   }
   snapshots_.publish_value(std::make_shared<const JobSnapshot>(std::move(snapshot)));
   const std::lock_guard lock(mutex_);
