@@ -51,7 +51,8 @@ StripePlan plan_on_stripe(const PlacementLog& placement, const WriteRequest& req
   const Stripe& stripe = stripes[locator.stripe_index];
   locator.first_slot = select_first_slot(request.segment_id / stripes.size(), stripe.width);
   for (unsigned slot = 0; slot < stripe.width; ++slot) {
-    if (request.is_usable(stripe.slots[slot].back())) locator.preferred_slots |= 1U << slot;
+    if (!stripe.avoided_slots.contains(slot) && request.is_usable(stripe.slots[slot].back()))
+      locator.preferred_slots |= 1U << slot;
   }
   const unsigned usable_count = std::popcount(locator.preferred_slots);
   unsigned tolerance = stripe.tolerance;

@@ -120,7 +120,7 @@ PlacementLog::Replay PlacementLog::replay_events(std::uint32_t version, const Re
     events = advance_roster(roster, events, current);
     const StripeLayout layout = get_layout(current);
     if (layout == StripeLayout::kByMargin) {
-      if (current == version) stripes = build_stripes(roster.list_members(), layout);
+      if (current == version) stripes = build_member_stripes(roster);
       if (current != version) reassign_slots(stripes, roster, version);
     } else {
       if (current == version) stripes = build_stripes(roster.topology, layout, roster.suspended_nodes);

@@ -73,13 +73,19 @@ class SubstituteSelector {
   bool needs_second_slot(const Stripe& stripe) const {
     // The disks of a minority cannot take the fragments of all others.
     if (roster_.topology.size() <= roster_.suspended_nodes.size()) return false;
-    const int margin = get_margin(stripe);
-    if (margin < static_cast<int>(stripe.width / 3)) return true;
-    // No member is left to wait for, so the stripe must survive each tolerated loss as it is.
-    return roster_.suspended_nodes.empty() &&
-           std::cmp_less(
-               margin,
-               LossModel(roster_.topology, {}).find_worst_loss(list_live_holders(stripe)).fragment_count);
+    return get_margin(stripe) < static_cast<int>(stripe.width / 3);
+  }
+
+  /// Whether a tolerated loss would break `stripe`, although no member is left to wait for.
+  bool depends_on_retired_nodes(const Stripe& stripe) const {
+    if (!roster_.suspended_nodes.empty()) return false;
+    // No segment counts on a slot that its write has avoided.
+    int margin = get_margin(stripe);
+    for (const unsigned slot : stripe.avoided_slots)
+      margin += roster_.topology.contains(stripe.slots[slot].back()) ? 0 : 1;
+    const std::vector<NodeId> holders = list_live_holders(stripe);
+    const unsigned lost_count = LossModel(roster_.topology, {}).find_worst_loss(holders).fragment_count;
+    return std::cmp_less(margin, lost_count) || holders.size() == lost_count;
   }
 
   /// Returns false if no slot moves.
@@ -93,10 +99,11 @@ class SubstituteSelector {
       vacant = std::ranges::find_if(holders, [&](NodeId node) { return roster_.is_absent(node); });
     if (vacant == holders.end()) return false;
 
+    const bool allows_any_node = depends_on_retired_nodes(stripe);
     const bool allows_second_slot = needs_second_slot(stripe);
     const std::optional<NodeId> substitute =
         select_holder(stripe, vacant - holders.begin(), [&](NodeId node) {
-          return (slot_counts_[node] == 0 ||
+          return (allows_any_node || slot_counts_[node] == 0 ||
                   (allows_second_slot && std::ranges::count(holders, node) == 0)) &&
                  (is_retired || !roster_.full_nodes.contains(node));
         });
@@ -157,6 +164,16 @@ class SubstituteSelector {
 };
 
 }  // namespace
+
+std::vector<Stripe> build_member_stripes(const Roster& roster) {
+  std::vector<Stripe> stripes = build_stripes(roster.list_members(), StripeLayout::kByMargin);
+  for (Stripe& stripe : stripes) {
+    for (unsigned slot = 0; slot < stripe.width; ++slot) {
+      if (roster.is_absent(stripe.slots[slot].back())) stripe.avoided_slots.insert(slot);
+    }
+  }
+  return stripes;
+}
 
 void reassign_slots(std::vector<Stripe>& stripes, const Roster& roster, std::uint32_t version) {
   for (Stripe& stripe : stripes) return_slots(stripe, roster);

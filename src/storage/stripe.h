@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "net/transport.h"
@@ -51,6 +52,8 @@ struct Stripe {
   unsigned tolerance = 0;
   /// Some node holds several slots, because the cluster has shrunk below `width`.
   bool has_shared_holders = false;
+  /// Their holders were suspended when the version began, so its writes treat them as unusable.
+  std::set<unsigned> avoided_slots;
   /// By slot, the absent nodes that it has been taken from and returns to. The first has precedence.
   std::map<unsigned, std::vector<NodeId>> absent_holders;
 

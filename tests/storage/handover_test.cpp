@@ -194,6 +194,23 @@ TEST(ReplacedFleetTest, SegmentsSurviveTheReplacementOfAllNodes) {
   stored.expect_readable(*cluster.open_store(9));
 }
 
+TEST(ReplacedFleetTest, SegmentsOfATemporarilyLargerClusterSurviveAToleratedLoss) {
+  StorageCluster cluster(5, {.reserved_disk_bytes = 0, .replacement_delay = 100ms, .repair_interval = 1s}, 3);
+  for (int count = 0; count < 3; ++count) cluster.add_node();
+  ASSERT_TRUE(wait_until([&] { return cluster.is_fully_redundant(); }));
+  StoredSegments stored;
+  stored.write_segments(*cluster.open_store(7));
+  ASSERT_TRUE(wait_until([&] { return cluster.is_fully_redundant(); }));
+  for (const NodeId node : {0, 1, 2}) {
+    cluster.fail_node(node);
+    cluster.retire_node(node);
+  }
+  ASSERT_TRUE(wait_until([&] { return cluster.is_fully_redundant(); }));
+  ASSERT_TRUE(cluster.open_store(7)->survey_segments(stored.segments).is_redundant);
+  for (const NodeId node : {3, 4}) cluster.stop_node(node);
+  stored.expect_readable(*cluster.open_store(7));
+}
+
 /// Nodes 1 and 2 of three have full disks.
 class FailedWriteTest : public testing::Test {
  protected:

@@ -109,7 +109,8 @@ TEST_F(RedundancyTest, WriteWaitsUntilItCanSurviveAToleratedLoss) {
   for (const NodeId node : {3, 4}) cluster->fail_node(node);
   for (const NodeId node : {1, 2}) cluster->remove_node(node);
   ASSERT_TRUE(wait_until([&] { return cluster->load_roster().topology.size() == 1; }));
-  EXPECT_FALSE(get_status(0).is_fully_redundant);
+  ASSERT_TRUE(wait_until(
+      [&] { return get_status(0).redundancy_obstacle == "fragments are assigned to nodes that are down"; }));
   std::future<SegmentRef> write =
       cluster->open_store(0)->put_segment(make_random_bytes(1000, 1), Retention::kInput);
   ASSERT_EQ(write.wait_for(500ms), std::future_status::timeout);

@@ -46,6 +46,9 @@ class RepairTest : public testing::Test {
     for (const NodeId node : nodes) cluster->fail_node(node);
     ASSERT_TRUE(wait_until([&] { return cluster->load_roster().suspended_nodes.size() == nodes.size(); }));
     std::this_thread::sleep_for(options.repair_interval);
+    // The return would free the additional fragments.
+    for (NodeId node = 0; node < node_count; ++node)
+      EXPECT_TRUE(nodes.contains(node) || get_status(node).used_bytes == used_bytes[node]) << node;
     for (const NodeId node : nodes) {
       cluster->start_node(node);
       cluster->set_healthy(node, true);

@@ -1,5 +1,6 @@
 // Repair by margin: replacing machines loses nothing, and an outage leaves nothing behind.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/storage/simulated_fleet.h"
@@ -218,6 +219,72 @@ TEST(MarginTest, SegmentsSurviveEachToleratedLossAfterRandomChanges) {
     for (std::uint32_t version = 1; version <= replayed.get_version(); ++version)
       ASSERT_EQ(replayed.get_stripes(version), fleet.get_placement().get_stripes(version)) << seed;
   }
+}
+
+TEST(MarginTest, TenNodesTolerateLossesAfterAReplacementAndALastingFailure) {
+  SimulatedFleet fleet = create_filled_fleet(10);
+  fleet.add_node();
+  fleet.write_segments();
+  for (const NodeId node : {0, 1}) {
+    fleet.destroy_node(node);
+    fleet.advance_time(kSettlingTime);
+  }
+  ASSERT_EQ(fleet.list_members(), make_node_range(2, 11));
+  EXPECT_EQ(count_fatal_tolerated_losses(fleet, 1), 0);
+}
+
+TEST(MarginTest, NodeThatIsHealthyBeforeTheLogHasItsReturnChangesNoCode) {
+  SimulatedFleet fleet = create_filled_fleet(7);
+  for (const NodeId node : {0, 1}) fleet.stop_node(node);
+  fleet.advance_time(kSettlingTime);
+  const auto plan_segment = [&](NodeId first_usable_node) {
+    return plan_write(fleet.get_placement(), {1, 1 << 20, Retention::kResult, 7,
+                                              [=](NodeId node) { return node >= first_usable_node; }})
+        .segment;
+  };
+  EXPECT_EQ(plan_segment(0), plan_segment(2));
+}
+
+/// Adds and destroys up to four machines, in either order, with writes and short delays in between.
+void replace_random_batch(SimulatedFleet& fleet) {
+  std::set<NodeId> old_nodes = fleet.list_running_nodes();
+  const std::size_t count = 1 + fleet.random() % std::min<std::size_t>(4, (old_nodes.size() - 1) / 2);
+  const bool is_added_first = fleet.random() % 2 == 0;
+  for (const bool is_addition : {is_added_first, !is_added_first}) {
+    for (std::size_t index = 0; index < count; ++index) {
+      if (is_addition) fleet.add_node();
+      if (!is_addition) fleet.destroy_node(old_nodes.extract(draw_node(old_nodes, fleet)).value());
+    }
+    fleet.write_segments();
+    fleet.advance_time(fleet.random() % 4 * SimulatedFleet::kStep);
+  }
+}
+
+TEST(MarginTest, SegmentsSurviveEachToleratedLossAfterReplacementsInBatches) {
+  for (unsigned seed = 0; seed < 120; ++seed) {
+    const unsigned zone_count = seed % 2 == 0 ? 1 : 3;
+    const unsigned node_count = 3 + seed / 4 * 5 % (seed % 3 == 0 ? 44 : 11);
+    const unsigned removed_count = seed % 4 < 2 ? 0 : 1 + seed % 9;
+    SimulatedFleet fleet = create_filled_fleet(node_count + removed_count, zone_count, seed);
+    for (NodeId node = 0; node < removed_count; ++node) fleet.remove_node(node);
+    for (int step = 0; step < 5; ++step) {
+      SCOPED_TRACE(fmt::format("seed {}, step {}", seed, step));
+      replace_random_batch(fleet);
+      fleet.advance_time(kSettlingTime);
+      ASSERT_EQ(fleet.list_members(), fleet.list_running_nodes());
+      ASSERT_EQ(count_fatal_tolerated_losses(fleet, zone_count), 0);
+    }
+  }
+}
+
+TEST(MarginTest, EvenClusterKeepsTheMemberWhoseSuccessorHasRunBesideIt) {
+  SimulatedFleet fleet = create_filled_fleet(4);
+  fleet.add_node();
+  fleet.advance_time(kSettlingTime);
+  fleet.destroy_node(0);
+  fleet.advance_time(1h);
+  // A known issue, so the expectation must fail.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.list_members(), fleet.list_running_nodes()), "list_members");
 }
 
 }  // namespace

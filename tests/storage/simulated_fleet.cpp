@@ -10,12 +10,14 @@ namespace dfamin::storage {
 SimulatedFleet::SimulatedFleet(unsigned node_count, unsigned zone_count, unsigned seed)
     : random(seed), zone_count_(zone_count) {
   while (view_.nodes.size() < node_count) add_node();
+  start_times_.clear();
   advance_time(kStep);
 }
 
 NodeId SimulatedFleet::add_node() {
   const NodeId node = view_.nodes.size();
   view_.nodes[node].alive = true;
+  start_times_[node] = time_;
   return node;
 }
 
@@ -28,6 +30,7 @@ void SimulatedFleet::start_node(NodeId node) {
   view_.nodes.at(node).alive = true;
   view_.nodes.at(node).retired = false;
   stop_times_.erase(node);
+  if (start_times_.contains(node)) start_times_[node] = time_;
   needs_repair_ = true;
 }
 
@@ -115,7 +118,10 @@ void SimulatedFleet::retire_nodes() {
       lost_nodes.push_back(node);
   }
   std::ranges::stable_sort(lost_nodes, {}, [&](NodeId node) { return stop_times_.at(node); });
-  view_.retirement = plan_retirement(view_, lost_nodes);
+  const std::size_t stable_count = std::ranges::count_if(list_running_nodes(), [&](NodeId node) {
+    return !start_times_.contains(node) || time_ - start_times_.at(node) >= kReplacementDelay;
+  });
+  view_.retirement = plan_retirement(view_, lost_nodes, stable_count);
   for (const NodeId node : view_.retirement->retired_nodes) view_.nodes.at(node).retired = true;
 }
 

@@ -56,6 +56,7 @@ class SimulatedFleet {
   const unsigned zone_count_;
   std::chrono::seconds time_{};
   ClusterView view_;
+  std::map<NodeId, std::chrono::seconds> start_times_;  ///< Of the added nodes.
   std::map<NodeId, std::chrono::seconds> stop_times_;
   std::string encoded_;
   std::unique_ptr<PlacementLog> placement_ = std::make_unique<PlacementLog>();
