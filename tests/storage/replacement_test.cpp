@@ -287,5 +287,17 @@ TEST(MarginTest, EvenClusterKeepsTheMemberWhoseSuccessorHasRunBesideIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.list_members(), fleet.list_running_nodes()), "list_members");
 }
 
+TEST(MarginTest, RepeatedOutagesOfOneNodeLengthenTheLog) {
+  SimulatedFleet fleet = create_filled_fleet(5);
+  for (int outage = 0; outage < 1000; ++outage) {
+    fleet.stop_node(0);
+    fleet.advance_time(kReplacementInterval);
+    fleet.start_node(0);
+    fleet.advance_time(kReplacementInterval);
+  }
+  // A known issue, so the expectation must fail.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fleet.get_placement().get_version(), 1000), "get_version");
+}
+
 }  // namespace
 }  // namespace dfamin::storage
