@@ -66,6 +66,34 @@ DFAMIN_FAILURE_TIMEOUT_SECONDS=4 DFAMIN_REPLACED_NODE_COUNTS=3,5,12,31 python3 -
 Those inputs are small. In one more run, five nodes stored 194 MiB each at first and about 480 MiB at the end, while a job committed 347,000 rounds and each replacement
 coincided with an upload of 81 MB. The cluster was `fully_redundant` 30 s after the last replacement. Nothing was measured on a real network.
 
+## Independent test
+
+A model that wrote none of this code read it for deletions of needed fragments, and found none. It then ran 3,000 random histories of 8 steps on the simulated
+fleet: growths, removals, outages, and replacements of up to four machines at once, in either order, on 3 to 47 nodes. None lost a segment. But **422 ended with all members
+running and a segment that a tolerated loss would destroy**, for good. The nodes reported full redundancy; only the audit, which omits checkpoints, kept the cluster's value false.
+
+The cause is a stripe that is wider than the cluster has become, without a removal. Three machines are added to five, a segment gets 4 + 4 fragments, and three machines
+are destroyed before the peak rises. Five members then tolerate two losses, and the segment one. Nine of the histories needed neither a batch nor a removal:
+10 nodes, one replacement, and one lasting failure. The simulation had missed the batches because it let added nodes raise the peak at once.
+
+| option | verdict |
+| --- | --- |
+| Tell the operator to `cluster remove` the retired nodes. | Rejected: a fleet that waits for `fully_redundant` stops, with less tolerance than documented. |
+| While all members run, move the slots of retired nodes to any node until the stripe survives each tolerated loss. | 0 of the 3,000 histories remain. But it also doubled slots after three dead nodes of seven were replaced, although the segments of that stripe had a smaller code. |
+| The same, but a slot whose holder was suspended when the version began does not count, and writes avoid it. | Chosen. Without the second part, a node that is healthy just before the log has its return would raise the data count. |
+
+So a retirement can now give a node a second fragment, like a removal. An outage of a cluster that has only had its present size still cannot.
+
+| one node is down 1,440 times for 30 s | log | replay of the first version, in processor time |
+| --- | --- | --- |
+| 5 nodes | 58 kB | 0.007 s |
+| 31 nodes | 58 kB | 0.05 s |
+| 400 nodes | 66 kB | 1.4 s |
+
+The same model compared the changed fault tests with their predecessors, and read the verifier's changes for the two ID widths. It found no way to
+accept a wrong result below 2^32 states. Two storage tests had become weaker: one compared the stored bytes only after the outage, whose end now frees any excess, and one
+no longer checked the reason for the missing redundancy. Both are restored.
+
 ## What failed
 
 - Admission and the job reserve counted retired nodes as members that are down. After a replacement of all nodes they assumed whole copies on every node. No test of small
