@@ -16,6 +16,9 @@ struct VoterList {
 
   /// False in both directions for the lists of two forks that have each changed their members.
   bool supersedes(const VoterList& other) const {
+    // Voters that were rolled back and then upgraded have a member list, which the later voters lack.
+    if (!other.history.has_stored_records() && history.generation.nonce == 0 && revision < other.revision)
+      return false;
     return history.contains(other.history) && (history != other.history || revision > other.revision);
   }
 };

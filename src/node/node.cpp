@@ -14,7 +14,7 @@ Node::Node(NodeConfig config)
       transport_(make_transport_options(config_)),
       groups_(transport_),
       membership_(config_, transport_),
-      placement_register_(membership_),
+      placement_register_(membership_, write_barrier_),
       storage_(make_storage_options(config_), transport_, placement_register_),
       view_subscription_(membership_.subscribe_to_view([this](const ClusterView& view) {
         if (view.version != config_.program_version) return;
@@ -25,15 +25,15 @@ Node::Node(NodeConfig config)
       mirror_(membership_),
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
       worker_(context_, groups_),
-      scheduler_(context_, worker_,
+      scheduler_(context_, worker_, write_barrier_,
                  [this](const Job& job) {
                    return get_audit_record(membership_).get_readability(job) == Readability::kLost;
                  }),
       status_poller_(context_),
       garbage_collection_("garbage collection", 200ms, [this] { collect_garbage(); }),
       maintenance_("maintenance", 2s, [this] { run_coordinator_maintenance(); }),
-      job_service_(create_published_job_service(create_job_service(context_, status_poller_), context_,
-                                                publications_)),
+      job_service_(create_published_job_service(create_job_service(context_, status_poller_, write_barrier_),
+                                                context_, publications_)),
       token_reload_("reloading the tokens", 1s,
                     [this] {
                       const AccessTokens tokens = load_access_tokens(config_.file);
@@ -54,6 +54,8 @@ Node::~Node() {
 }
 
 void Node::collect_garbage() {
+  // A new coordinator that most members do not answer must get as far as to resign.
+  if (record_store_.get_published_revision() > 0) write_barrier_.record_publication();
   const std::uint64_t end_count = record_store_.get_published_end_count();
   if (std::exchange(collected_end_count_, end_count) == end_count) return;
   EndedJobs ended_jobs;

@@ -43,6 +43,7 @@ class Node {
   RebuildService rebuild_service_{config_, transport_, membership_, record_store_};
   MemberService member_service_{transport_, record_store_};
   PeerConnector connector_{config_, transport_, membership_};
+  WriteBarrier write_barrier_{transport_, membership_};
   EtcdPlacementRegister placement_register_;
   StorageService storage_;
   Subscription view_subscription_;

@@ -29,9 +29,10 @@ constexpr auto kStartReportDelay = std::chrono::milliseconds(200);
 
 class NodeJobService : public JobService {
  public:
-  NodeJobService(const NodeContext& node, StatusPoller& status_poller)
+  NodeJobService(const NodeContext& node, StatusPoller& status_poller, WriteBarrier& write_barrier)
       : node_(node),
         status_poller_(status_poller),
+        write_barrier_(write_barrier),
         stores_(node),
         uploads_(node, stores_),
         results_(node, stores_) {}
@@ -287,10 +288,12 @@ class NodeJobService : public JobService {
           fmt::format("this node is on standby: it has version {}, and the cluster has version {}",
                       node_.config.program_version, view->version));
     }
+    write_barrier_.await_first_publication();
   }
 
   NodeContext node_;
   StatusPoller& status_poller_;
+  WriteBarrier& write_barrier_;
   RequestStores stores_;
   UploadService uploads_;
   ResultReader results_;
@@ -298,8 +301,9 @@ class NodeJobService : public JobService {
 
 }  // namespace
 
-std::unique_ptr<JobService> create_job_service(const NodeContext& node, StatusPoller& status_poller) {
-  return std::make_unique<NodeJobService>(node, status_poller);
+std::unique_ptr<JobService> create_job_service(const NodeContext& node, StatusPoller& status_poller,
+                                               WriteBarrier& write_barrier) {
+  return std::make_unique<NodeJobService>(node, status_poller, write_barrier);
 }
 
 }  // namespace dfamin

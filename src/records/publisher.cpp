@@ -17,6 +17,7 @@ void Publisher::begin_round(const PublicationScope& scope) {
   ++round_number_;
   needs_new_round_ = true;
   initial_members_ = scope.initial_members;
+  initial_change_count_ = scope.initial_change_count;
   for (const auto& [job_id, restoration] : std::exchange(restorations_, {})) unread_ids_.insert(job_id);
   DatabaseQuery query = scope.query;
   const bool compares_all_jobs = scope.compares_all_jobs || !has_compared_all_jobs_;
@@ -307,6 +308,7 @@ bool Publisher::finish_round() {
   // A majority has contributed to these records. One member could offer an end that was never published.
   if (list.members.empty()) {
     list.members = initial_members_;
+    list.changes.count = initial_change_count_;
     list.changes.add_change(draw_id_());
     lacks_members_ = true;
   }

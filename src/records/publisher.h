@@ -14,6 +14,7 @@ struct PublicationScope {
   DatabaseQuery query;
   bool compares_all_jobs = false;    ///< Reads each job whose head or tombstone differs from the records.
   std::set<NodeId> initial_members;  ///< Used if neither etcd nor a majority of them has a member list.
+  std::uint64_t initial_change_count = 0;  ///< The changes that precede the list of `initial_members`.
 };
 
 /// The coordinator's side of the publications of one term. The caller repeats these steps:
@@ -103,6 +104,7 @@ class Publisher {
   std::uint64_t round_number_ = 0;
   bool needs_new_round_ = true;
   std::set<NodeId> initial_members_;
+  std::uint64_t initial_change_count_ = 0;
   Generation generation_;
   Revision read_revision_ = 0;
   Revision restoration_revision_ = 0;

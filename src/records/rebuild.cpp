@@ -46,35 +46,64 @@ MemberList choose_member_list(const Reports& reports) {
   return chosen->members;
 }
 
-std::optional<std::string> find_list_risk(const std::set<NodeId>& members, const Reports& reports,
-                                          const RebuildOptions& options) {
+/// The members that may lack a record which they have acknowledged.
+struct DoubtfulNodes {
+  DoubtfulNodes(const std::set<NodeId>& members, const Reports& reports, std::size_t max_rollback_count) {
+    for (const NodeId node : members) {
+      const auto report = reports.find(node);
+      if (report == reports.end()) {
+        silent_nodes.push_back(node);
+      } else if (report->second.disk != DiskState::kIntact) {
+        (report->second.disk == DiskState::kRebooted ? rebooted_nodes : replaced_nodes).push_back(node);
+      }
+    }
+    rollback_count = std::min(rebooted_nodes.size(), max_rollback_count);
+  }
+
+  std::size_t get_count() const { return silent_nodes.size() + replaced_nodes.size() + rollback_count; }
+
+  /// Continues a sentence that names the silent nodes, and adds the remedy.
+  std::string describe_disks() const {
+    std::string text;
+    if (!replaced_nodes.empty())
+      text += fmt::format(", the nodes [{}] have an emptied or restored data directory",
+                          fmt::join(replaced_nodes, ", "));
+    if (rollback_count > 0)
+      text += fmt::format(", the nodes [{}] have rebooted, which can hide the rollback of a disk",
+                          fmt::join(rebooted_nodes, ", "));
+    return text + ". The latest records may be only on the silent ones: start them, or pass " +
+           (rollback_count > 0 ? "--no-disk-rollback or " : "") + "--accept-data-loss";
+  }
+
   std::vector<NodeId> silent_nodes;
   std::vector<NodeId> replaced_nodes;
   std::vector<NodeId> rebooted_nodes;
-  for (const NodeId node : members) {
-    const auto report = reports.find(node);
-    if (report == reports.end()) {
-      silent_nodes.push_back(node);
-    } else if (report->second.disk != DiskState::kIntact) {
-      (report->second.disk == DiskState::kRebooted ? rebooted_nodes : replaced_nodes).push_back(node);
-    }
-  }
-  const std::size_t rollback_count =
-      std::min(rebooted_nodes.size(), options.count_possible_rollbacks(members.size()));
+  std::size_t rollback_count = 0;
+};
+
+std::optional<std::string> find_list_risk(const std::set<NodeId>& members, const Reports& reports,
+                                          const RebuildOptions& options) {
+  const DoubtfulNodes doubtful(members, reports, options.count_possible_rollbacks(members.size()));
   const std::size_t majority = members.size() / 2 + 1;
-  if (silent_nodes.empty() || (members.size() - silent_nodes.size() >= majority &&
-                               silent_nodes.size() + replaced_nodes.size() + rollback_count < majority))
+  if (doubtful.silent_nodes.empty() ||
+      (members.size() - doubtful.silent_nodes.size() >= majority && doubtful.get_count() < majority))
     return std::nullopt;
-  std::string risk = fmt::format("of the {} members, the nodes [{}] do not answer", members.size(),
-                                 fmt::join(silent_nodes, ", "));
-  if (!replaced_nodes.empty())
-    risk += fmt::format(", the nodes [{}] have an emptied or restored data directory",
-                        fmt::join(replaced_nodes, ", "));
-  if (rollback_count > 0)
-    risk += fmt::format(", the nodes [{}] have rebooted, which can hide the rollback of a disk",
-                        fmt::join(rebooted_nodes, ", "));
-  return risk + ". The latest records may be only on the silent ones: start them, or pass " +
-         (rollback_count > 0 ? "--no-disk-rollback or " : "") + "--accept-data-loss";
+  return fmt::format("of the {} members, the nodes [{}] do not answer{}", members.size(),
+                     fmt::join(doubtful.silent_nodes, ", "), doubtful.describe_disks());
+}
+
+/// `members` is outdated if most of them have returned to before a growth. The later nodes have higher IDs.
+std::optional<std::string> find_growth_risk(const std::set<NodeId>& members, const std::set<NodeId>& nodes,
+                                            const Reports& reports, const RebuildOptions& options) {
+  std::vector<NodeId> later_nodes;
+  std::copy_if(nodes.upper_bound(*members.rbegin()), nodes.end(), std::back_inserter(later_nodes),
+               [&](NodeId node) { return !reports.contains(node); });
+  if (later_nodes.empty()) return std::nullopt;
+  const DoubtfulNodes doubtful(members, reports,
+                               options.count_possible_rollbacks(members.size() + later_nodes.size()));
+  if (doubtful.get_count() <= members.size() / 2) return std::nullopt;
+  return fmt::format("the later nodes [{}] do not answer{}", fmt::join(later_nodes, ", "),
+                     doubtful.describe_disks());
 }
 
 /// Of the jobs that share a name, the one that has come furthest keeps it.
@@ -101,7 +130,8 @@ std::optional<std::string> find_loss_risk(const MemberList& members, const Repor
   return risk ? risk : find_list_risk(members.previous_members, reports, options);
 }
 
-Rebuild::Rebuild(const std::set<NodeId>& nodes, RebuildOptions options) : options_(std::move(options)) {
+Rebuild::Rebuild(const std::set<NodeId>& nodes, RebuildOptions options)
+    : nodes_(nodes), options_(std::move(options)) {
   for (const NodeId node : nodes) queries_[node] = {};
 }
 
@@ -209,7 +239,8 @@ void Rebuild::begin_step(Step step, const Reports& recipients, const StoreQuery&
 
 /// Returns whether there is an accepted risk, and throws if there is another.
 bool Rebuild::check_loss_risk(const Reports& reports) const {
-  const std::optional<std::string> risk = find_loss_risk(members_, reports, options_);
+  std::optional<std::string> risk = find_loss_risk(members_, reports, options_);
+  if (!risk) risk = find_growth_risk(members_.members, nodes_, reports, options_);
   if (risk && !options_.accepts_data_loss) throw RebuildRefusedError(*risk);
   return risk.has_value();
 }

@@ -74,6 +74,7 @@ class Rebuild {
   void require_unchanged_stores(const Reports& reports) const;
   bool may_be_fork(const StoreReport& report) const;
 
+  const std::set<NodeId> nodes_;
   const RebuildOptions options_;
   Step step_ = Step::kSurvey;
   std::map<NodeId, StoreQuery> queries_;

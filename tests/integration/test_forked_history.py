@@ -19,10 +19,15 @@ def recover_from(cluster, node_id):
     cluster.run_operator("wait", "--min-nodes", 1)
 
 
-@pytest.mark.parametrize("variant", ["running", "unstarted", "rebooted", "emptied_survivor"])
+@pytest.mark.parametrize("variant",
+                         ["running", "unstarted", "rebooted", "recovered_before", "emptied_survivor"])
 def test_recovery_adopts_the_job_of_a_majority_that_went_on_without_it(tmp_path, small_input, variant):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
+        if variant == "recovered_before":
+            cluster.run_operator("recover")
+            cluster.start_all()
+        first_revision = (2 if variant == "recovered_before" else 1) << 35  # Of the next generation.
         if variant == "unstarted":
             cluster.stop_processes(range(3))
             request_recovery(cluster, 0)
@@ -38,7 +43,7 @@ def test_recovery_adopts_the_job_of_a_majority_that_went_on_without_it(tmp_path,
             for node_id in (1, 2):
                 cluster.simulate_reboot(node_id)
         cluster.start_processes({0, 1, 2} - set(cluster.processes))
-        wait_until(lambda: min(cluster.read_saved_revision(node_id) for node_id in range(3)) > 1 << 35)
+        wait_until(lambda: min(cluster.read_saved_revision(node_id) for node_id in range(3)) > first_revision)
         if variant == "emptied_survivor":
             cluster.wait_for_problem("cluster recover")
             cluster.run_operator("recover")

@@ -207,6 +207,7 @@ def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, 
     with MachineCluster(tmp_path, 11) as cluster:
         cluster.start_all()
         _, digest = complete_job(cluster, "job", small_input)
+        cluster.run("create", "kept")
         wait_until(lambda: len(read_members(cluster)["members"]) == 11
                    and not read_members(cluster)["previous_members"])
         voters = [node["id"] for node in cluster.get_status()["nodes"] if node["voter"]][:5]
@@ -219,8 +220,9 @@ def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, 
                 cluster.start_processes(voters)
             assert cluster.get_job_code("job", voters[0]) in (0, 503)
             assert "only 5 of 11 members" in cluster.wait_for_problem("records cannot be stored")
-            assert {cluster.get_job_code(name, voters[1]) for name in ("job", "other")} == {503}
-        assert cluster.send_request("DELETE", "/v1/jobs/job", node_id=voters[0]).status == 503
+            assert {cluster.get_job_code(name, voters[1]) for name in ("job", "kept", "other")} == {503}
+            # Only the first reaches etcd: a restarted node writes nothing before a publication.
+            assert cluster.send_request("DELETE", "/v1/jobs/job", node_id=voters[0]).status == 503
         time.sleep(3)  # Three periodic publications.
         assert result_packs and result_packs <= list_packs(cluster)
         cluster.start_processes(stopped_nodes[:1])

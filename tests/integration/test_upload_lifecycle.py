@@ -133,6 +133,7 @@ def test_unreachable_result_is_refused_without_a_read(start_cluster, small_input
     erase_fragments(cluster)
     cluster.signal_node(2, signal.SIGKILL)  # The others cannot know that it has no fragment either.
     wait_until(lambda: cluster.run_json("status", "job")["data_status"] == "unreachable")
+    assert "without nodes that are down" in cluster.run_json("status", "job")["reason"]
     download = ("download", "job", "-o", tmp_path / "output.dfa", "--retry-timeout", 0)
     assert "unreadable without nodes that are down" in cluster.run(*download, exit_code=1).stderr
 

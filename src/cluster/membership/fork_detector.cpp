@@ -23,7 +23,8 @@ void ForkDetector::detect_fork(bool is_connected) {
       (!has_member && (!is_connected || discovery_.get_history().contains(voters.history))))
     return;
   const std::optional<EtcdHistory> history = fetch_history(has_member);
-  if (!history) return;
+  // An etcd of an earlier release has the only record of its jobs.
+  if (!history || (has_member && !history->has_stored_records())) return;
   // The supervisor erases a member of an earlier generation.
   if (history->generation != voters.history.generation || history->contains(voters.history)) {
     confirmed_history_ = voters.history;

@@ -20,24 +20,23 @@ constexpr auto kProblemTimeout = 1s;
 
 }  // namespace
 
-PublicationResult PublicationClient::await_publication(PublicationDemand demand) {
+PublicationResult request_publication(Transport& transport, const Membership& membership,
+                                      PublicationDemand demand) {
   const auto deadline = Clock::now() + kRetryDuration;
   std::string error = "the cluster has no coordinator";
   for (;;) {
-    if (const std::optional<Coordinator> coordinator = node_.membership.get_view()->coordinator) {
+    if (const std::optional<Coordinator> coordinator = membership.get_view()->coordinator) {
       demand.fencing_token = coordinator->fencing_token;
       std::future<Bytes> call =
-          node_.transport.call_method(coordinator->node_id, Lane::kControl, kAwaitPublicationMethod,
-                                      encode_message(demand), kCallTimeout);
+          transport.call_method(coordinator->node_id, Lane::kControl, kAwaitPublicationMethod,
+                                encode_message(demand), kCallTimeout);
       // A paused coordinator is replaced before the call times out.
       while (call.wait_for(kRetryInterval) != std::future_status::ready &&
-             node_.membership.get_view()->coordinator == coordinator && node_.membership.is_connected()) {
+             membership.get_view()->coordinator == coordinator && membership.is_connected()) {
       }
       if (call.wait_for(0s) == std::future_status::ready) {
         try {
-          const auto result = decode_message<PublicationResult>(call.get());
-          read_revision_ = result.read_revision;
-          return result;
+          return decode_message<PublicationResult>(call.get());
         } catch (const UnavailableError& failure) {
           error = failure.what();
         }
@@ -48,6 +47,12 @@ PublicationResult PublicationClient::await_publication(PublicationDemand demand)
     if (Clock::now() >= deadline) throw UnavailableError("cannot store the job records: " + error);
     std::this_thread::sleep_for(kRetryInterval);
   }
+}
+
+PublicationResult PublicationClient::await_publication(PublicationDemand demand) {
+  const PublicationResult result = request_publication(node_.transport, node_.membership, std::move(demand));
+  read_revision_ = result.read_revision;
+  return result;
 }
 
 Revision PublicationClient::get_known_revision() const {

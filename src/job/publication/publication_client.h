@@ -25,13 +25,17 @@ struct PublicationDemand {
   Revision fencing_token = 0;  ///< Of the coordinator that the sender knows. await_publication sets it.
 };
 
+/// Returns once a majority of the members has synced a read of etcd that began after this call. Outlasts a
+/// brief failure or an election. Throws UnavailableError.
+PublicationResult request_publication(Transport& transport, const Membership& membership,
+                                      PublicationDemand demand);
+
 /// Thread-safe.
 class PublicationClient {
  public:
   explicit PublicationClient(const NodeContext& node) : node_(node) {}
 
-  /// Returns once a majority of the members has synced a read of etcd that began after this call. Outlasts a
-  /// brief failure or an election. Throws UnavailableError.
+  /// See request_publication.
   PublicationResult await_publication(PublicationDemand demand);
 
   /// Every later linearizable read of this node includes the restorations up to the result.

@@ -30,6 +30,14 @@ std::string_view describe_refusal(PublishStatus status) {
   return "etcd has lost revisions that it has stored";
 }
 
+/// Stands for the changes of the members that an earlier release did not record. A grown cluster thereby
+/// continues the history of a fork from before its growth, even if that was upgraded first.
+std::uint64_t count_unrecorded_changes(const ClusterView& view, const NodeConfig& config) {
+  constexpr std::uint64_t kChangesPerAddition = 1024;
+  const std::size_t id_count = view.nodes.empty() ? 0 : view.nodes.rbegin()->first + 1;
+  return kChangesPerAddition * (id_count - std::min(id_count, config.initial_hosts.size()));
+}
+
 /// Another node may reach the members that hold their leases, but do not answer this one.
 void resign_if_cut_off(Membership& membership, const MemberList& members, const MemberExchange& exchange) {
   const auto view = membership.get_view();
@@ -58,7 +66,7 @@ PublicationTerm::PublicationTerm(const NodeContext& node, const Coordinator& coo
 
 void PublicationTerm::publish_records(std::span<const PublicationDemand> demands, bool is_periodic) {
   const auto view = node_.membership.get_view();
-  PublicationScope scope;
+  PublicationScope scope{.initial_change_count = count_unrecorded_changes(*view, node_.config)};
   // The first node to register must not take itself for the whole cluster.
   if (view->nodes.size() >= node_.config.initial_voters.size())
     scope.initial_members = choose_members(*view, {});

@@ -22,9 +22,11 @@ constexpr int kMaxUndecidedCheckCount = 60;
 
 }  // namespace
 
-Scheduler::Scheduler(const NodeContext& node, Worker& worker, std::function<bool(const Job&)> has_lost_input)
+Scheduler::Scheduler(const NodeContext& node, Worker& worker, WriteBarrier& write_barrier,
+                     std::function<bool(const Job&)> has_lost_input)
     : node_(node),
       worker_(worker),
+      write_barrier_(write_barrier),
       has_lost_input_(std::move(has_lost_input)),
       task_("scheduler", std::chrono::milliseconds(100),
             [this] {
@@ -118,6 +120,7 @@ bool Scheduler::update_term(const ClusterView& view) {
     return false;
   }
   if (term_.coordinator != *view.coordinator) {
+    write_barrier_.await_first_publication();
     Revision latest_revision = 0;
     for (const KeyValue& entry : node_.etcd.get_prefix(kRecordPrefix).entries) {
       latest_revision = std::max(latest_revision, entry.mod_revision);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/periodic_task.h"
+#include "job/publication/write_barrier.h"
 #include "job/scheduler/coordinator_watch.h"
 #include "job/scheduler/decisions.h"
 #include "job/scheduler/epoch_monitor.h"
@@ -15,7 +16,8 @@ namespace dfamin {
 /// correctness needs is in etcd, so a new coordinator simply adopts the running epoch.
 class Scheduler {
  public:
-  Scheduler(const NodeContext& node, Worker& worker, std::function<bool(const Job&)> has_lost_input);
+  Scheduler(const NodeContext& node, Worker& worker, WriteBarrier& write_barrier,
+            std::function<bool(const Job&)> has_lost_input);
 
  private:
   /// Is discarded when the term ends.
@@ -70,6 +72,7 @@ class Scheduler {
 
   NodeContext node_;
   Worker& worker_;
+  WriteBarrier& write_barrier_;
   const std::function<bool(const Job&)> has_lost_input_;
   /// Runs of `watchdog_` since the last decision. Unlike a clock, it stands still while the process is
   /// paused.

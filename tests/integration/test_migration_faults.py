@@ -1,0 +1,132 @@
+"""Faults around the upgrade from 0.4.0, when only etcd has the job records."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
+from local_cluster import BINARY, run_program, wait_until
+from machine_cluster import MachineCluster
+from test_cluster_history import assert_downloads, replace_directory
+from test_known_membership_issues import mark_known_issue
+
+OLD_BINARY = find_release_binary("0.4.0")
+pytestmark = pytest.mark.skipif(not OLD_BINARY, reason=MISSING_BINARY_MESSAGE)
+
+
+def start_old_release(cluster):
+    shutil.rmtree(cluster.directory)
+    run_program(OLD_BINARY, "cluster", "init", "--hosts", cluster.root / "hosts.txt", "--directory",
+                cluster.directory, *cluster.options)
+    cluster.node_binary = OLD_BINARY
+    cluster.start_all()
+
+
+def complete_old_job(cluster, name, input_file):
+    run_program(OLD_BINARY, "submit", name, input_file, "--wait", env=cluster.environment)
+
+
+def assert_has_job(cluster, name):
+    assert_downloads(cluster, name, cluster.run_json("status", name)["digest"])
+
+
+def test_migrated_node_from_before_the_growth_erases_no_later_voter(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        start_old_release(cluster)
+        cluster.stop_processes([0], signal.SIGTERM)
+        shutil.copytree(cluster.get_machine(0), tmp_path / "image", ignore=shutil.ignore_patterns("formed-*"))
+        cluster.start_all()
+        cluster.grow_to(3)
+        complete_old_job(cluster, "job", small_input)
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        replace_directory(tmp_path / "image", cluster.get_machine(0))
+        cluster.node_binary = BINARY
+        cluster.start_processes([0])
+        wait_until(lambda: cluster.get_job_code("job", 0) == 404)
+        cluster.start_processes([1, 2])
+        wait_until(lambda: cluster.get_job_code("job", 1) == 200)
+        cluster.start_all()
+        assert_has_job(cluster, "job")
+
+
+def abandon_recovery(cluster, input_file):
+    """Nodes 1 and 2 complete a job without the recovered node 0. Then all are stopped and upgraded."""
+    start_old_release(cluster)
+    cluster.stop_processes(range(3), signal.SIGTERM)
+    run_program(OLD_BINARY, "cluster", "recover", "--config", cluster.get_machine(0) / "node.toml",
+                "--accept-data-loss")
+    cluster.start_processes([0])
+    wait_until(lambda: cluster.read_saved_revision(0) > 1 << 35)
+    cluster.stop_processes([0], signal.SIGTERM)
+    cluster.start_processes([1, 2])
+    complete_old_job(cluster, "job", input_file)
+    cluster.stop_processes([1, 2], signal.SIGTERM)
+    cluster.node_binary = BINARY
+
+
+def test_survivor_of_an_abandoned_recovery_does_not_replace_the_upgraded_cluster(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        abandon_recovery(cluster, small_input)
+        cluster.start_processes([1, 2])
+        assert_has_job(cluster, "job")
+        cluster.start_processes([0])
+        wait_until(lambda: "registered at revision" in cluster.read_log(0).rpartition("node_started")[2])
+        time.sleep(6)  # Three intervals of the voter discovery.
+        assert max(cluster.read_saved_revision(node_id) for node_id in (1, 2)) < 1 << 35
+        cluster.run_operator("recover")
+        cluster.start_all()
+        assert_has_job(cluster, "job")
+
+
+@mark_known_issue("nothing shows that the recovery was abandoned, and no node has stored records yet")
+def test_survivor_of_an_abandoned_recovery_that_starts_first_loses_no_job(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        abandon_recovery(cluster, small_input)
+        cluster.start_processes([0])
+        wait_until(lambda: "registered at revision" in cluster.read_log(0).rpartition("node_started")[2])
+        cluster.start_processes([1, 2])
+        codes = wait_until(lambda: {cluster.get_job_code("job", 1)} & {200, 404})
+        if 404 in codes:
+            pytest.fail("the job of the nodes 1 and 2 is lost")
+
+
+def test_voter_that_is_restored_during_a_rolling_upgrade_loses_no_job(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_old_release(cluster)
+        complete_old_job(cluster, "deleted", small_input)
+        cluster.stop_processes([0], signal.SIGTERM)
+        replace_directory(cluster.get_machine(0) / "data", tmp_path / "backup")
+        cluster.start_all()
+        cluster.stop_processes([2], signal.SIGTERM)
+        run_program(OLD_BINARY, "delete", "deleted", env=cluster.environment)
+        complete_old_job(cluster, "job", small_input)
+        cluster.stop_processes([0, 1], signal.SIGTERM)
+        replace_directory(tmp_path / "backup", cluster.get_machine(0) / "data")
+        cluster.node_binary = BINARY
+        cluster.start_processes([0, 2])
+        cluster.wait_for_problem("Restored voters")
+        assert "with that release" in cluster.run_operator("recover", exit_code=1).stderr
+        assert {cluster.get_job_code("job", node_id) for node_id in (0, 2)} == {503}
+        cluster.start_processes([1])
+        assert [job["name"] for job in cluster.run_json("jobs")] == ["job"]
+        assert_has_job(cluster, "job")
+
+
+def test_backup_of_the_old_release_is_restored_after_a_rebuild(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_old_release(cluster)
+        complete_old_job(cluster, "job", small_input)
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        for node_id in range(3):
+            replace_directory(cluster.get_machine(node_id) / "data", tmp_path / f"backup-{node_id}")
+        cluster.node_binary = BINARY
+        cluster.start_all()
+        cluster.run_operator("recover")
+        cluster.run("delete", "job")
+        cluster.start_all()
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        for node_id in range(3):
+            replace_directory(tmp_path / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
+        cluster.start_all()
+        assert_has_job(cluster, "job")
