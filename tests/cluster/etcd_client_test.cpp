@@ -85,6 +85,15 @@ TEST_F(EtcdClientTest, RenewalLeavesASilentMemberWithinOneCall) {
   EXPECT_TRUE(EtcdClient(options).renew_lease(get_etcd(0).grant_lease(600s), 1s));
 }
 
+TEST_F(EtcdClientTest, RefusesAStoreThatLostWrites) {
+  EtcdClientOptions options = make_options();
+  options.timeout = 1s;
+  EtcdClient etcd(options);
+  etcd.get_gateway().record_revision(1'000'000);
+  EXPECT_THROW(etcd.get_key("key"), UnavailableError);
+  EXPECT_THROW(etcd.put_key("key", ""), UnavailableError);
+}
+
 TEST_F(EtcdClientTest, MirrorAloneDetectsLostWrites) {
   EtcdClient etcd(make_options());
   etcd.get_gateway().record_revision(1'000'000);

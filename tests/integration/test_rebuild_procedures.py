@@ -74,6 +74,26 @@ def test_retired_node_brings_back_no_job_during_a_rebuild(tmp_path, small_input)
         assert_downloads(cluster, "kept", digest)
 
 
+def test_abandoned_rebuild_takes_nothing_back_if_its_node_is_emptied(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        complete_job(cluster, "deleted", small_input)
+        cluster.run("upload", "kept", small_input)
+        cluster.stop_processes([1, 2])
+        cluster.run_operator("recover", "--accept-data-loss")
+        cluster.stop_processes([0])
+        cluster.start_processes([1, 2])
+        cluster.run("delete", "deleted")
+        _, digest = complete_job(cluster, "kept", small_input)
+        expected_jobs = list_jobs(cluster)
+        shutil.rmtree(cluster.get_machine(0) / "data")
+        cluster.start_processes([0])
+        cluster.run_operator("recover")
+        cluster.start_all()
+        assert list_jobs(cluster) == expected_jobs
+        assert_downloads(cluster, "kept", digest)
+
+
 def test_rebuilds_under_load_keep_every_answer(tmp_path, small_input):
     with MachineCluster(tmp_path, 3) as cluster, ThreadPoolExecutor() as executor:
         cluster.start_all()
