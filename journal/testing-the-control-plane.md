@@ -10,14 +10,11 @@ A model that wrote none of this code read it for differences from the seeded pro
 | The same rollback of a whole machine, during the upgrade from 0.4.0. It starts first. | It wrote a member list, which the later voters lacked. They took themselves for the fork, and erased the only etcd with their jobs. | An etcd without a member list is never a fork, and its nodes adopt no list with a lower revision. The first list counts 1,024 changes for each added node, so the grown side prevails. |
 | All etcd databases are rolled back, and the stores are not. | The members refused the publications, but only until etcd's revision had caught up. Meanwhile the scheduler ran the job again from an old checkpoint, and a `cancel` that had got 503 turned the complete job into a cancelled one: its end had the lower revision. | `WriteBarrier`: no job or placement is written before a publication has completed. |
 | The survivor of an abandoned recovery of 0.4.0 starts after the upgrade. | The upgraded nodes adopted its higher generation, and then refused their own etcd. | A history without a member list contains none that has one. |
+| That survivor is upgraded together with the others. | They joined its etcd and lost their jobs. 0.4.0 had stopped this with the high-water mark. | A node follows a recovery that it has not joined only once that has a member list, and so a majority. Until then the operator chooses. |
+| A node returns to its old release. | That did not start, because the state file had lost `high_water_mark`. | The field is carried along. |
 
 The barrier opens once for each start of the services, not for each term. A new coordinator that most members do not answer must reach the
 code that resigns, and every rollback restarts the services anyway.
-
-## Open
-
-If that survivor is upgraded together with the other nodes, it replaces their etcd, and their jobs are lost. 0.4.0 stopped this with the high-water mark.
-No node has stored records at that time, and the mark is gone, so the upgrade procedure names the case.
 
 ## Wrong guesses
 

@@ -21,6 +21,14 @@ struct EtcdHistory {
                                           : generation > other.generation;
   }
 
+  /// Whether a node that has seen `seen_revision`, or none for 0, may use an etcd of this history. A recovery
+  /// of an earlier release that the node has not joined may have been abandoned, and nothing could restore
+  /// the jobs that the node's own etcd has accepted since.
+  bool may_follow(std::int64_t seen_revision) const {
+    return has_stored_records() || seen_revision <= 0 ||
+           generation.counter <= get_generation_counter(seen_revision);
+  }
+
   bool operator==(const EtcdHistory&) const = default;
 };
 

@@ -14,12 +14,20 @@ struct VoterList {
   std::size_t current_count = 0;  ///< 0 if unknown.
   EtcdHistory history;  ///< Of the etcd of these voters. Empty in a list of release 0.4.0 or earlier.
 
+  /// The list of an earlier release has its generation only in `revision`.
+  EtcdHistory get_full_history() const {
+    EtcdHistory full_history = history;
+    full_history.generation.counter = std::max(history.generation.counter, get_generation_counter(revision));
+    return full_history;
+  }
+
   /// False in both directions for the lists of two forks that have each changed their members.
   bool supersedes(const VoterList& other) const {
     // Voters that were rolled back and then upgraded have a member list, which the later voters lack.
     if (!other.history.has_stored_records() && history.generation.nonce == 0 && revision < other.revision)
       return false;
-    return history.contains(other.history) && (history != other.history || revision > other.revision);
+    return get_full_history().may_follow(other.revision) && history.contains(other.history) &&
+           (history != other.history || revision > other.revision);
   }
 };
 

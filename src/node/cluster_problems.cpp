@@ -170,14 +170,18 @@ json list_node_problems(const json& nodes, const std::vector<VoterReport>& repor
   return problems;
 }
 
-void add_fork_problem(json& problems, const std::vector<NodeAddress>& diverged_voters) {
+void add_fork_problem(json& problems, const std::vector<NodeAddress>& diverged_voters,
+                      bool has_stored_records) {
   json nodes = json::array();
   for (const NodeAddress& voter : diverged_voters) nodes.push_back({{"id", voter.id}, {"host", voter.host}});
-  add_node_problem(
-      problems, nodes, "Voters of a fork of this cluster",
-      "Both sides have changed their members, as after a rollback. Start all nodes, and merge them: `dfamin "
-      "cluster recover --directory DIRECTORY`.",
-      [](const json&) { return true; });
+  add_node_problem(problems, nodes, "Voters of a fork of this cluster",
+                   has_stored_records
+                       ? "Each side has changes that the other lacks, as after a rollback. Start all nodes, "
+                         "and merge them: `dfamin cluster recover --directory DIRECTORY`."
+                       : "Some nodes have not joined a `cluster recover` of an earlier release, and each "
+                         "side may have jobs that the other lacks. Stop the nodes of the side to discard, "
+                         "delete their data/etcd and data/cluster/state.json, and start them again.",
+                   [](const json&) { return true; });
 }
 
 void add_token_problem(json& problems, const json& nodes, const std::map<NodeId, NodeStatus>& statuses,

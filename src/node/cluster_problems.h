@@ -28,6 +28,7 @@ void add_unrecorded_job_problem(nlohmann::json& problems, EtcdClient& etcd,
                                 const std::map<NodeId, NodeStatus>& statuses);
 
 /// See Membership::list_diverged_voters.
-void add_fork_problem(nlohmann::json& problems, const std::vector<NodeAddress>& diverged_voters);
+void add_fork_problem(nlohmann::json& problems, const std::vector<NodeAddress>& diverged_voters,
+                      bool has_stored_records);
 
 }  // namespace dfamin

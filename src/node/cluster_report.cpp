@@ -123,7 +123,8 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   const std::vector<VoterReport> reports = fetch_reports(context, view, statuses);
   json problems =
       is_connected ? list_node_problems(nodes, reports, view.version) : list_quorum_problems(nodes, reports);
-  add_fork_problem(problems, context.membership.list_diverged_voters());
+  add_fork_problem(problems, context.membership.list_diverged_voters(),
+                   context.membership.get_history().has_stored_records());
   json unreadable_jobs =
       is_connected ? list_unreadable_jobs(*context.mirror.get_snapshot(), audit, problems) : json();
   if (is_connected)

@@ -9,7 +9,6 @@ from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from local_cluster import BINARY, run_program, wait_until
 from machine_cluster import MachineCluster
 from test_cluster_history import assert_downloads, replace_directory
-from test_known_membership_issues import mark_known_issue
 
 OLD_BINARY = find_release_binary("0.4.0")
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason=MISSING_BINARY_MESSAGE)
@@ -79,16 +78,29 @@ def test_survivor_of_an_abandoned_recovery_does_not_replace_the_upgraded_cluster
         assert_has_job(cluster, "job")
 
 
-@mark_known_issue("nothing shows that the recovery was abandoned, and no node has stored records yet")
-def test_survivor_of_an_abandoned_recovery_that_starts_first_loses_no_job(tmp_path, small_input):
+@pytest.mark.parametrize("kept_side", ["majority", "survivor"])
+def test_operator_chooses_between_an_abandoned_recovery_and_the_other_nodes(tmp_path, small_input, kept_side):
     with MachineCluster(tmp_path, 3) as cluster:
         abandon_recovery(cluster, small_input)
         cluster.start_processes([0])
         wait_until(lambda: "registered at revision" in cluster.read_log(0).rpartition("node_started")[2])
         cluster.start_processes([1, 2])
-        codes = wait_until(lambda: {cluster.get_job_code("job", 1)} & {200, 404})
-        if 404 in codes:
-            pytest.fail("the job of the nodes 1 and 2 is lost")
+        cluster.wait_for_problem("side to discard")
+        time.sleep(6)  # Three intervals of the voter discovery.
+        assert {cluster.get_job_code("job", node_id) for node_id in range(3)} <= {200, 503}
+        discarded_nodes = [0] if kept_side == "majority" else [1, 2]
+        cluster.stop_processes(discarded_nodes)
+        for node_id in discarded_nodes:
+            shutil.rmtree(cluster.get_machine(node_id) / "data/etcd")
+            (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
+        if kept_side == "majority":
+            wait_until(lambda: cluster.get_job_code("job", 1) == 200)
+            cluster.start_all()
+            assert_has_job(cluster, "job")
+        else:
+            cluster.start_processes(discarded_nodes)
+            cluster.run_operator("wait", "--min-nodes", 3)
+            assert cluster.run_json("jobs") == []
 
 
 def test_voter_that_is_restored_during_a_rolling_upgrade_loses_no_job(tmp_path, small_input):
@@ -111,6 +123,21 @@ def test_voter_that_is_restored_during_a_rolling_upgrade_loses_no_job(tmp_path, 
         cluster.start_processes([1])
         assert [job["name"] for job in cluster.run_json("jobs")] == ["job"]
         assert_has_job(cluster, "job")
+
+
+def test_node_on_standby_can_return_to_the_old_release(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_old_release(cluster)
+        complete_old_job(cluster, "job", small_input)
+        cluster.stop_processes([0], signal.SIGTERM)
+        shutil.rmtree(cluster.get_machine(0) / "data/cluster")  # The new release then writes the state file.
+        cluster.node_binary = BINARY
+        cluster.start_processes([0])
+        wait_until(lambda: cluster.read_saved_revision(0))
+        cluster.stop_processes([0], signal.SIGTERM)
+        cluster.node_binary = OLD_BINARY
+        cluster.start_all()
+        assert cluster.get_job_code("job", 0) == 200
 
 
 def test_backup_of_the_old_release_is_restored_after_a_rebuild(tmp_path, small_input):

@@ -52,7 +52,7 @@ Clock::duration MetadataMirror::poll_voter(NodeId voter, const std::stop_token& 
   try {
     RelayReply reply = poll_relay(transport_, voter, *known, /*may_wait=*/failure_count_ == 0, stop_token);
     const std::size_t key_count = reply.snapshot ? reply.snapshot->get_entries().size() : 0;
-    if (reply.snapshot && !decode_history(*reply.snapshot).contains(discovery_.get_history()))
+    if (reply.snapshot && !discovery_.accepts_history(decode_history(*reply.snapshot)))
       throw UnavailableError("its snapshot lags, or is of an etcd that was given up");
     if (reply.snapshot) adopt_snapshot(std::move(*reply.snapshot));
     if (reply.is_current) {

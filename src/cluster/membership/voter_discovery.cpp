@@ -11,7 +11,7 @@
 
 namespace dfamin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterDiscovery::State, cluster_name, node_id, voters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterDiscovery::State, cluster_name, node_id, voters, high_water_mark)
 
 namespace {
 
@@ -43,6 +43,11 @@ std::vector<NodeId> VoterDiscovery::list_voter_ids() const {
   return node_ids;
 }
 
+bool VoterDiscovery::accepts_history(const EtcdHistory& history) const {
+  const std::lock_guard lock(mutex_);
+  return history.contains(voters_.history) && history.may_follow(voters_.revision);
+}
+
 void VoterDiscovery::observe_view(const ClusterView& view, const EtcdHistory& history) {
   if (view.voters_revision == 0) return;  // The first coordinator has yet to record the voters.
   VoterList voters{.revision = view.voters_revision, .history = history};
@@ -72,7 +77,9 @@ void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& vi
 void VoterDiscovery::observe_peer_voters(VoterList voters) {
   if (voters.revision <= 0) return;
   std::unique_lock lock(mutex_);
-  if (!voters.history.contains(voters_.history) && !voters_.history.contains(voters.history)) {
+  if ((!voters.history.contains(voters_.history) && !voters_.history.contains(voters.history)) ||
+      !voters.get_full_history().may_follow(voters_.revision) ||
+      !voters_.get_full_history().may_follow(voters.revision)) {
     diverged_voters_ = voters;
     divergence_expiry_time_ = Clock::now() + kDivergenceLifetime;
   }
@@ -126,7 +133,7 @@ bool VoterDiscovery::needs_restart() {
 
 void VoterDiscovery::save_state() {
   const std::lock_guard lock(save_mutex_);
-  State state{config_.cluster_name, config_.address.id, get_voters()};
+  State state{config_.cluster_name, config_.address.id, get_voters(), saved_state_.high_water_mark};
   const bool is_changed = state.voters.revision != saved_state_.voters.revision ||
                           state.voters.history != saved_state_.voters.history;
   if (state.voters.revision > 0 && (is_changed || !has_recorded_formation_)) {
@@ -152,7 +159,7 @@ VoterDiscovery::State VoterDiscovery::load_state() const {
   if (!stored)
     return {.voters = {.addresses = config_.initial_voters.empty() ? config_.seeds
                                                                    : config_.get_initial_voter_addresses()}};
-  const auto& [cluster_name, node_id, voters] = *stored;
+  const auto& [cluster_name, node_id, voters, high_water_mark] = *stored;
   if (cluster_name != config_.cluster_name || node_id != config_.address.id) {
     throw InvalidInputError(fmt::format(
         "{} belongs to node {} of cluster {}, but this is node {} of cluster {}",
@@ -185,7 +192,7 @@ void VoterDiscovery::adopt_voters(VoterList voters, const std::set<NodeId>& depa
     endpoints.insert(voter.id == config_.address.id ? endpoints.begin() : endpoints.end(),
                      voter.get_etcd_client_url());
   }
-  etcd_.get_gateway().require_history(voters_.history);
+  etcd_.get_gateway().require_history(voters_.history, voters_.revision);
   etcd_.get_gateway().set_voter_count(voters_.current_count);
   etcd_.get_gateway().set_endpoints(std::move(staying_endpoints), departing_endpoints);
 }

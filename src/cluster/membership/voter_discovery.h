@@ -23,6 +23,8 @@ class VoterDiscovery {
   std::vector<NodeId> list_voter_ids() const;
   /// That of those voters. The client refuses an etcd that lacks it.
   EtcdHistory get_history() const { return get_voters().history; }
+  /// Whether the client accepts an etcd of `history`.
+  bool accepts_history(const EtcdHistory& history) const;
 
   void observe_view(const ClusterView& view, const EtcdHistory& history);
 
@@ -38,7 +40,8 @@ class VoterDiscovery {
   VoterList get_newest_voters() const;
   /// Those of the formation record, if the data directory and the peers have none as recent.
   VoterList get_latest_voters() const;
-  /// The voters of a fork that a peer has recently named, if both histories have changed their members.
+  /// The voters of a fork that a peer has recently named, if both histories have changed their members, or
+  /// one is a recovery of an earlier release that the other has not joined.
   std::vector<NodeAddress> list_diverged_voters() const;
 
   /// Adopts and saves `voters`, whose etcd lacks writes that this node may have seen.
@@ -55,6 +58,8 @@ class VoterDiscovery {
     std::string cluster_name;
     NodeId node_id = 0;
     VoterList voters;
+    /// Unused, but releases up to 0.4.0 do not start without it, and an upgrade can be reverted.
+    nlohmann::json high_water_mark = {{"cluster_id", 0}, {"revision", 0}};
   };
 
  private:

@@ -221,10 +221,11 @@ void EtcdGateway::record_revision(Revision revision) {
   if (tracks_history_) seen_revision_ = std::max(seen_revision_.load(), revision);
 }
 
-void EtcdGateway::require_history(EtcdHistory history) {
+void EtcdGateway::require_history(EtcdHistory history, Revision revision) {
   const std::lock_guard lock(mutex_);
   if (history != required_history_) checked_terms_.clear();
   required_history_ = std::move(history);
+  followed_revision_ = revision;
 }
 
 bool EtcdGateway::is_outdated() const {
@@ -360,7 +361,7 @@ bool EtcdGateway::check_member_history(const std::string& endpoint, std::uint64_
   for (const KeyValue& entry : entries.at(2)) history.member_changes = json::parse(entry.value);
 
   lock.lock();
-  if (!history.contains(required_history_)) return false;
+  if (!history.contains(required_history_) || !history.may_follow(followed_revision_)) return false;
   if (revision_offset_ && tracks_history_ && revision_offset_->get_generation() != history.generation)
     return false;
   revision_offset_ = offset;

@@ -72,8 +72,9 @@ class EtcdGateway {
                      const std::vector<std::string>& departing_endpoints = {});
   /// From three voters on, no member's own claim that there are fewer spares it a confirmation.
   void set_voter_count(std::size_t voter_count) { voter_count_ = voter_count; }
-  /// From now on, a member whose history does not contain `history` is skipped.
-  void require_history(EtcdHistory history);
+  /// From now on, a member whose history does not contain `history`, or may not follow `revision`, is
+  /// skipped.
+  void require_history(EtcdHistory history, Revision revision = 0);
   /// The current member is first.
   std::vector<std::string> get_endpoints() const;
   /// Moves to the next member if `endpoint` is the current one.
@@ -124,6 +125,7 @@ class EtcdGateway {
   std::string witness_;                            // The endpoint that was last asked for a confirmation.
   std::optional<RevisionOffset> revision_offset_;  // Set by the first accepted reply.
   EtcdHistory required_history_;
+  Revision followed_revision_ = 0;
   std::map<std::uint64_t, std::uint64_t> checked_terms_;  // By member ID. See check_member_history.
   std::list<PooledConnection> idle_connections_;          // The most recently used is first.
   Clock::duration mean_latency_{};  // A moving average over the answered requests that need no disk write.
