@@ -6,7 +6,7 @@ A model that wrote none of this code read it for differences from the seeded pro
 
 | history | what happened | fix |
 | --- | --- | --- |
-| Node 0 of a cluster that grew from 1 to 3 is restored from before the growth. The others are down, and the operator runs `cluster recover`. | "All members" answered, so it continued from the old records without `--accept-data-loss`. | If a majority of the list may be outdated, silent nodes with higher IDs count. |
+| Node 0 of a cluster that grew from 1 to 3 is restored from before the growth. The others are down, and the operator runs `cluster recover`. | "All members" answered, so it continued from the old records without `--accept-data-loss`. | If a majority of the list may be outdated, silent nodes with higher IDs count. A fork that has worked looks intact, so added nodes that no store knows count as well. |
 | The same rollback of a whole machine, during the upgrade from 0.4.0. It starts first. | It wrote a member list, which the later voters lacked. They took themselves for the fork, and erased the only etcd with their jobs. | An etcd without a member list is never a fork, and its nodes adopt no list with a lower revision. The first list counts 1,024 changes for each added node, so the grown side prevails. |
 | All etcd databases are rolled back, and the stores are not. | The members refused the publications, but only until etcd's revision had caught up. Meanwhile the scheduler ran the job again from an old checkpoint, and a `cancel` that had got 503 turned the complete job into a cancelled one: its end had the lower revision. | `WriteBarrier`: no job or placement is written before a publication has completed. |
 | The survivor of an abandoned recovery of 0.4.0 starts after the upgrade. | The upgraded nodes adopted its higher generation, and then refused their own etcd. | A history without a member list contains none that has one. |

@@ -25,6 +25,18 @@ constexpr int kMaxInterruptionCount = 10;
 /// The operator starts the other nodes after this one.
 constexpr auto kStartWaitTime = 20s;
 
+NodeId find_highest_node_id(const NodeConfig& config, RecordStore& store) {
+  return store.read_content([&](const StoreContent& content) {
+    auto highest_id = static_cast<NodeId>(std::max<std::size_t>(config.initial_hosts.size(), 1) - 1);
+    for (const auto& [key, value] : content.records.get_cluster_record().entries) {
+      if (key == kVersionKey) continue;  // It has kPendingPrefix.
+      if (key.starts_with(kNodePrefix) || key.starts_with(kPendingPrefix) || key.starts_with(kRemovedPrefix))
+        highest_id = std::max(highest_id, parse_node_key(key));
+    }
+    return highest_id;
+  });
+}
+
 }  // namespace
 
 RebuildService::RebuildService(const NodeConfig& config, Transport& transport, Membership& membership,
@@ -40,7 +52,10 @@ RebuildService::RebuildService(const NodeConfig& config, Transport& transport, M
                  }),
       rebuild_task_("rebuilding etcd", 1h, [this] { run_requested_rebuild(); }) {
   serve_store_calls<StoreQuery>(kStoreQueryMethod, [this](const StoreQuery& query) {
-    return answer_store_query(store_, query, membership_.get_incarnation(), seal_.get_disk_state());
+    StoreReport report =
+        answer_store_query(store_, query, membership_.get_incarnation(), seal_.get_disk_state());
+    report.highest_node_id = find_highest_node_id(config_, store_);
+    return report;
   });
   serve_store_calls<std::set<NodeId>>(kListAddressesMethod,
                                       std::bind_front(&RebuildService::list_stored_addresses, this));

@@ -106,6 +106,18 @@ std::optional<std::string> find_growth_risk(const std::set<NodeId>& members, con
                      doubtful.describe_disks());
 }
 
+/// A fork that has worked looks intact, but lacks the nodes that were added to the other side.
+std::optional<std::string> find_fork_risk(const std::set<NodeId>& nodes, const Reports& reports) {
+  NodeId highest_id = 0;
+  for (const auto& [node, report] : reports) highest_id = std::max(highest_id, report.highest_node_id);
+  const auto first_later_node = nodes.upper_bound(highest_id);
+  if (first_later_node == nodes.end()) return std::nullopt;
+  return fmt::format(
+      "no node that answers has records of the later nodes [{}], as after a rollback to before `cluster "
+      "add`. The latest records may be only on those: start them, or pass --accept-data-loss",
+      fmt::join(first_later_node, nodes.end(), ", "));
+}
+
 /// Of the jobs that share a name, the one that has come furthest keeps it.
 void make_names_distinct(std::vector<StoredJob>& jobs) {
   std::ranges::sort(jobs, std::greater(), [](const StoredJob& job) {
@@ -241,6 +253,7 @@ void Rebuild::begin_step(Step step, const Reports& recipients, const StoreQuery&
 bool Rebuild::check_loss_risk(const Reports& reports) const {
   std::optional<std::string> risk = find_loss_risk(members_, reports, options_);
   if (!risk) risk = find_growth_risk(members_.members, nodes_, reports, options_);
+  if (!risk) risk = find_fork_risk(nodes_, reports);
   if (risk && !options_.accepts_data_loss) throw RebuildRefusedError(*risk);
   return risk.has_value();
 }

@@ -1,6 +1,8 @@
 // What a Rebuild asks of the record store of each node.
 #pragma once
 
+#include <limits>
+
 #include "config/disk_state.h"
 #include "records/record_store.h"
 
@@ -22,6 +24,8 @@ struct StoreReport {
   std::size_t job_count = 0;  ///< Includes the tombstones.
   RecordOffer records;  ///< The placement and the cluster record for kClusterRecords, or a page for kJobs.
   std::optional<JobId> next_job_id;  ///< Of the next page.
+  /// Of the nodes that the records or the configuration name. The caller of answer_store_query sets it.
+  NodeId highest_node_id = std::numeric_limits<NodeId>::max();
 };
 
 /// `disk` is the verdict of the store's seal. Throws the errors of `store`.

@@ -125,6 +125,21 @@ def test_rebuild_from_before_the_growth_waits_for_the_later_nodes(tmp_path, smal
         assert_downloads(cluster, "job", digest)
 
 
+def test_rebuild_of_a_working_fork_waits_for_the_later_nodes(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        shutil.copytree(cluster.directory / "node-0", tmp_path / "image")
+        cluster.start_all()
+        cluster.grow_to(3)
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.stop_processes(range(3))
+        replace_directory(tmp_path / "image", cluster.get_machine(0))
+        cluster.start_processes([0])
+        wait_until((cluster.get_machine(0) / "run/records-seal.json").exists)
+        assert "later nodes [1, 2]" in cluster.run_operator("recover", exit_code=1).stderr
+        cluster.start_all()
+        assert_downloads(cluster, "job", digest)
+
+
 def test_removed_node_can_stop_as_soon_as_the_command_returns(tmp_path):
     with MachineCluster(tmp_path, 1) as cluster:
         cluster.start_all()

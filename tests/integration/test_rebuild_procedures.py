@@ -46,6 +46,8 @@ def test_added_node_that_has_not_started_survives_a_rebuild(tmp_path, small_inpu
         cluster.start_all()
         _, digest = complete_job(cluster, "job", small_input)
         cluster.run_operator("add", cluster.get_host(3), *cluster.options)
+        wait_until(lambda: any(cluster.get_host(3).encode() in path.read_bytes()
+                               for path in tmp_path.glob("machine-*/data/records/log")))
         destroy_etcd(cluster)
         cluster.start_processes(range(3))
         cluster.run_operator("recover")
