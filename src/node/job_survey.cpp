@@ -169,8 +169,11 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
   });
   const SegmentSurvey irreplaceable = survey;
   if (data == SurveyedData::kAll)
-    survey += store.run_survey(
-        [&] { store.add_segments(parts | std::views::transform(&PartRecord::member_list)); });
+    survey += store.run_survey([&] {
+      std::vector<SegmentRange> member_lists(parts.size());
+      std::ranges::transform(parts, member_lists.begin(), &PartRecord::member_list);
+      store.add_segments(member_lists);
+    });
   if (data == SurveyedData::kAll && stage == JobStage::kUploading)
     survey += store.run_survey([&] { store.add_segments(read_unfinished_segments(node.etcd, job)); });
   if (data == SurveyedData::kAll && stage == JobStage::kSealed)

@@ -116,8 +116,9 @@ Job decode_job(const KeyValue& record_entry) {
   JobRecord record = update_estimate(decode_record(record_entry.value).get<JobRecord>());
   if (record.job_id == 0) record.job_id = static_cast<JobId>(record_entry.create_revision);
   if (record.creation_position == 0) record.creation_position = record_entry.create_revision;
+  const JobId job_id = record.job_id;
   return {.name = record_entry.key.substr(std::string_view(kRecordPrefix).size()),
-          .id = record.job_id,
+          .id = job_id,
           .create_revision = record_entry.create_revision,
           .revision = record_entry.mod_revision,
           .record = std::move(record)};
