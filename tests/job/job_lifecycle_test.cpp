@@ -70,6 +70,7 @@ TEST_F(JobLifecycleTest, RefusesAnInvalidId) {
 
 TEST_F(JobLifecycleTest, ConcurrentCreationsNeverShareAnId) {
   std::vector<std::future<bool>> creations;
+  creations.reserve(8);
   for (int index = 0; index < 8; ++index) {
     creations.push_back(std::async(std::launch::async, [this, index] {
       try {

@@ -51,6 +51,7 @@ class UploadCommitterTest : public ClusterTest {
  protected:
   UploadCommitterTest() {
     start_cluster(1);
+    // NOLINTNEXTLINE(modernize-make-unique): EtcdClient is not movable.
     committer_etcd_ = std::unique_ptr<EtcdClient>(new EtcdClient(connect_member(0)));
     job = create_job(get_etcd(0), "nightly", 7);
   }
