@@ -129,3 +129,8 @@ Most failures were at one allocation of 16 MiB, which we did not identify; bound
 Under 213 MiB, the budget leaves a node's services 32 MiB instead of 15%. Planning could subtract its 64 MiB from that lower share too, which makes 39 instead of 51 MiB
 usable at a limit of 135, and nothing up to 96. We kept 85%: both amounts are for the same connections and buffers, and an idle node takes only 37 MiB. At 128 MiB,
 the 45 MiB that planning counts leave 51 MiB of the job's share. A test checks that at least 48 remain at every limit from 128 MiB on.
+
+## File pages that only start-up uses
+After 0.4.0 a node grew by 5 to 7 MB, and a tiny job no longer fitted its 49.3 MB at a limit of 79 MiB. A node now calls `MADV_DONTNEED` on its read-only segments once
+its services have started. After one tiny job on 3 nodes, RssFile fell from 27.2 to 22.1 MB on the largest node, and from 25.0 to 18.1 MB on the others (two runs after, one before).
+Doing so before the services start gained only 2.4 and 3.9 MB. Doing so before each measurement would hide pages that return at once. The growth of the heap remains.

@@ -2,14 +2,18 @@
 
 #ifdef DFAMIN_USES_JEMALLOC
 #include <jemalloc/jemalloc.h>
+#include <link.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <mutex>
 #include <new>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -157,6 +161,23 @@ void dfamin::configure_node_memory(std::uint64_t limit_bytes) {
   limit_stack_size();
 }
 
+void dfamin::release_read_only_pages() {
+  const auto release_segments = [](dl_phdr_info* object, std::size_t /*size*/, void* /*data*/) {
+    const auto page_size = static_cast<std::uintptr_t>(sysconf(_SC_PAGESIZE));
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+      // Rounds inward, because a partial page could also hold writable data.
+      const std::uintptr_t address = object->dlpi_addr + segment.p_vaddr;
+      const std::uintptr_t begin = (address + page_size - 1) / page_size * page_size;
+      const std::uintptr_t end = (address + segment.p_filesz) / page_size * page_size;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      if (begin < end) madvise(reinterpret_cast<void*>(begin), end - begin, MADV_DONTNEED);
+    }
+    return 0;
+  };
+  dl_iterate_phdr(release_segments, nullptr);
+}
+
 void dfamin::configure_allocator() {
   // jemalloc 5.3 creates arena 0 before it applies oversize_threshold, so that arena would still return each
   // free range of 8 MiB to the kernel at once. See journal/single-machine.md.
@@ -177,5 +198,6 @@ void dfamin::select_thread_arena(unsigned thread_index) {
 // A sanitizer supplies the allocator.
 void dfamin::configure_allocator() {}
 void dfamin::configure_node_memory(std::uint64_t /*limit_bytes*/) {}
+void dfamin::release_read_only_pages() {}
 void dfamin::select_thread_arena(unsigned /*thread_index*/) {}
 #endif

@@ -30,6 +30,7 @@ void make_logging_asynchronous() {
 bool run_services(NodeConfig& config, const sigset_t& stop_signals) {
   constexpr timespec kPollInterval{.tv_nsec = 100'000'000};
   Node node(config);
+  release_read_only_pages();
   while (!node.needs_restart()) {
     if (sigtimedwait(&stop_signals, nullptr, &kPollInterval) > 0) return false;
   }
