@@ -66,7 +66,7 @@ class NodeJobService : public JobService {
 
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                std::uint64_t checksum, Bytes segment) override {
-    require_quorum();
+    require_peers();
     return uploads_.store_segment(name, job_id, part, checksum, std::move(segment));
   }
 
@@ -192,7 +192,7 @@ class NodeJobService : public JobService {
 
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                        StateNumber first_state, StateNumber end_state) override {
-    require_quorum();
+    require_peers();
     // A read of such data would fail only after its timeout, and clients would repeat it.
     reject_unreadable_job(name, job_id, Readability::kUnreachable);
     return results_.read_result(name, job_id, dataset, first_state, end_state);
@@ -289,6 +289,14 @@ class NodeJobService : public JobService {
                       node_.config.program_version, view->version));
     }
     write_barrier_.await_first_publication();
+  }
+
+  /// A transfer would otherwise hold its client until the timeout of storage, although other nodes can serve
+  /// it.
+  void require_peers() const {
+    require_quorum();
+    if (node_.membership.is_cut_off_from_peers())
+      throw UnavailableError("this node reaches etcd, but not the peer ports of the voters");
   }
 
   NodeContext node_;

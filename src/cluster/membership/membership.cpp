@@ -209,6 +209,7 @@ EtcdClient& Membership::get_etcd() { return impl_->etcd_; }
 std::uint64_t Membership::get_incarnation() const { return impl_->registration_.get_incarnation(); }
 std::shared_ptr<const ClusterView> Membership::get_view() const { return impl_->views_.get_value(); }
 bool Membership::is_connected() const { return impl_->registration_.is_connected(); }
+bool Membership::is_cut_off_from_peers() const { return impl_->mirror_.is_cut_off(); }
 
 VoterList Membership::get_latest_voters() const { return impl_->discovery_.get_latest_voters(); }
 

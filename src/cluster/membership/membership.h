@@ -37,6 +37,8 @@ class Membership {
   /// Whether the node's lease was renewed within the failure timeout. False suggests that the node is cut off
   /// or that etcd has no quorum.
   bool is_connected() const;
+  /// Whether this node reaches etcd, but not the peer ports of the voters.
+  bool is_cut_off_from_peers() const;
 
   /// Whether this node is removed and drained. Final, and known without a quorum.
   bool is_drained() const;

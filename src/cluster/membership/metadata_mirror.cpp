@@ -35,7 +35,9 @@ void MetadataMirror::follow_source(const std::stop_token& stop_token) {
     const Clock::duration pause =
         is_voter ? kVoterCheckInterval : poll_voter(voters[voter_index_ % voters.size()], stop_token);
     if (is_voter || failure_count_ == 0 || !registration_.is_connected()) outage_start_time = Clock::now();
-    if (!is_voter && Clock::now() < outage_start_time + kRelayOutageTimeout) {
+    const bool has_relay_outage = Clock::now() >= outage_start_time + kRelayOutageTimeout;
+    is_cut_off_ = has_relay_outage && failure_count_ > voters.size() / 2;
+    if (!is_voter && !has_relay_outage) {
       etcd_mirror.reset();
     } else if (!etcd_mirror) {
       etcd_mirror.emplace(discovery_.get_etcd(), kMirroredPrefix,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "base/observable.h"
@@ -19,6 +20,9 @@ class MetadataMirror {
   MetadataMirror(Transport& transport, VoterDiscovery& discovery, const Registration& registration,
                  Observable<MirrorSnapshot>& snapshots);
 
+  /// Whether most voters have failed this node's polls for seconds, although it holds its lease. Thread-safe.
+  bool is_cut_off() const { return is_cut_off_; }
+
  private:
   void follow_source(const std::stop_token& stop_token);
   /// Returns the pause before the next poll.
@@ -33,6 +37,7 @@ class MetadataMirror {
 
   std::mutex adoption_mutex_;  ///< Serializes adopt_snapshot.
   MirrorRelay relay_{transport_};
+  std::atomic<bool> is_cut_off_ = false;
 
   // Only `thread_` uses these.
   std::size_t voter_index_ = 0;
