@@ -5,5 +5,6 @@ resigned as coordinator, as it should. But it still accepted uploads and downloa
 The history has six transfers of 21 to 31 s. Both clients met that node twice in a row, so no job was there to advance. Which node a client takes is random, so
 the schedule usually passed. Whether 0.4.0 does the same was not tested.
 
-A node now refuses transfers at once while its polls of most voters have failed in a row. A minority of silent voters cannot cause that. A node that
+A node now refuses transfers at once while its polls of most voters have failed in a row, and it has held its lease throughout. The first version also counted
+the failures without a lease, so that four silent voters sufficed after an outage; a reviewing model found that. A node that
 reaches the voters but too few holders of a stripe still holds a transfer until the timeout.

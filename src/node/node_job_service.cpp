@@ -296,7 +296,7 @@ class NodeJobService : public JobService {
   void require_peers() const {
     require_quorum();
     if (node_.membership.is_cut_off_from_peers())
-      throw UnavailableError("this node reaches etcd, but not the peer ports of the voters");
+      throw UnavailableError("this node reaches etcd, but most voters fail its polls on their peer ports");
   }
 
   NodeContext node_;

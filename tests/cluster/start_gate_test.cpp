@@ -62,6 +62,23 @@ TEST(StartGateTest, NoQuorumLacksAnAcknowledgedWriteAndOneFormsWhenAllAnswer) {
   }
 }
 
+TEST(StartGateTest, RebootedVoterWaitsForSilentOnesOnlyIfAMajorityIsUncertain) {
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<VoterReport> voters = generate_voters(random);
+    for (VoterReport& voter : voters) {
+      voter.disk = DiskState::kIntact;
+      voter.log.position = kWritePosition;
+    }
+    voters[0].disk = DiskState::kRebooted;
+    for (std::ptrdiff_t silent_count = 0; silent_count < std::ssize(voters); ++silent_count) {
+      EXPECT_EQ(find_start_obstacle(voters[0], {voters.begin() + 1, voters.end() - silent_count}).has_value(),
+                silent_count + 1 > std::ssize(voters) / 2)
+          << silent_count << " of " << voters.size() << " voters are silent";
+    }
+  }
+}
+
 TEST(StartGateTest, NoQuorumLacksAnAcknowledgedWriteAfterVotersYield) {
   std::size_t yield_count = 0;
   for (unsigned seed = 0; seed < 20'000; ++seed) {

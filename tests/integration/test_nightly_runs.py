@@ -155,10 +155,12 @@ def test_upload_resumes_after_midnight(start_cluster, digests):
 
 @pytest.mark.parametrize("time_zone", ["AAA+12", "BBB-12"], ids=["same_day", "next_day"])
 @pytest.mark.parametrize("command", ["cancel", "delete"])
-def test_resumed_run_does_not_depend_on_its_job(start_cluster, digests, command, time_zone):
+@pytest.mark.parametrize("has_parts", [False, True])
+def test_resumed_run_does_not_depend_on_its_job(start_cluster, digests, has_parts, command, time_zone):
     cluster = start_cluster(1)
     arguments = ["0.dfa", digests[0], "out.dfa"]
-    assert run_nightly(cluster, *arguments, PATH=install_proxy(EXIT_BEFORE_SEAL), TZ="AAA+12") == 124
+    proxy = EXIT_BEFORE_SEAL if has_parts else '[ "$1" != submit ] || { dfamin create "$2"; exit 124; }'
+    assert run_nightly(cluster, *arguments, PATH=install_proxy(proxy), TZ="AAA+12") == 124
     cluster.run(command, *list_job_names(cluster))
     assert run_nightly(cluster, *arguments, TZ=time_zone) == 0
 

@@ -207,6 +207,8 @@ def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, 
     with MachineCluster(tmp_path, 11) as cluster:
         cluster.start_all()
         _, digest = complete_job(cluster, "job", small_input)
+        job_prefix = next(iter(list_packs(cluster))).name.split("-")[0] + "-"
+        complete_job(cluster, "complete", small_input)
         cluster.run("create", "kept")
         wait_until(lambda: len(read_members(cluster)["members"]) == 11
                    and not read_members(cluster)["previous_members"])
@@ -220,7 +222,8 @@ def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, 
                 cluster.start_processes(voters)
             assert cluster.get_job_code("job", voters[0]) in (0, 503)
             assert "only 5 of 11 members" in cluster.wait_for_problem("records cannot be stored")
-            assert {cluster.get_job_code(name, voters[1]) for name in ("job", "kept", "other")} == {503}
+            names = ("job", "complete", "kept", "other")
+            assert {cluster.get_job_code(name, voters[1]) for name in names} == {503}
             # Only the first reaches etcd: a restarted node writes nothing before a publication.
             assert cluster.send_request("DELETE", "/v1/jobs/job", node_id=voters[0]).status == 503
         time.sleep(3)  # Three periodic publications.
@@ -228,4 +231,4 @@ def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, 
         cluster.start_processes(stopped_nodes[:1])
         wait_until(lambda: cluster.get_job_code("job", voters[0]) == 404)
         wait_until(lambda: not any(pack.is_relative_to(cluster.get_machine(voters[0]))
-                                   for pack in list_packs(cluster)))
+                                   for pack in list_packs(cluster) if pack.name.startswith(job_prefix)))

@@ -28,15 +28,20 @@ MetadataMirror::MetadataMirror(Transport& transport, VoterDiscovery& discovery,
 void MetadataMirror::follow_source(const std::stop_token& stop_token) {
   std::optional<PrefixMirror> etcd_mirror;
   auto outage_start_time = Clock::now();
+  std::size_t outage_poll_count = 0;
   while (!stop_token.stop_requested()) {
     const std::vector<NodeId> voters = discovery_.list_voter_ids();
     const bool is_voter = voters.empty() || std::ranges::count(voters, transport_.get_node_id()) > 0;
     relay_.expire_polls(is_voter && registration_.is_connected());
     const Clock::duration pause =
         is_voter ? kVoterCheckInterval : poll_voter(voters[voter_index_ % voters.size()], stop_token);
-    if (is_voter || failure_count_ == 0 || !registration_.is_connected()) outage_start_time = Clock::now();
+    ++outage_poll_count;
+    if (is_voter || failure_count_ == 0 || !registration_.is_connected()) {
+      outage_start_time = Clock::now();
+      outage_poll_count = 0;
+    }
     const bool has_relay_outage = Clock::now() >= outage_start_time + kRelayOutageTimeout;
-    is_cut_off_ = has_relay_outage && failure_count_ > voters.size() / 2;
+    is_cut_off_ = has_relay_outage && outage_poll_count > voters.size() / 2;
     if (!is_voter && !has_relay_outage) {
       etcd_mirror.reset();
     } else if (!etcd_mirror) {
