@@ -99,6 +99,7 @@ class NodeJobService : public JobService {
 
   void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) override {
     require_quorum();
+    uploads_.save_receipts(name, job_id);  // The first refusal changes the record.
     record_reported_refusal(node_.etcd, name, job_id, refusal);
   }
 

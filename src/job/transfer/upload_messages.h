@@ -37,7 +37,10 @@ struct AddParts {
   std::string symbol_hash;        ///< Unless it is empty, the job gets these names, or must have them.
 };
 
-using UploadAction = std::variant<FindParts, BeginPart, AddReceipt, AddSymbols, AddParts>;
+/// Precedes a change of the job's record, which discards the unsaved receipts.
+struct SaveReceipts {};
+
+using UploadAction = std::variant<FindParts, BeginPart, AddReceipt, AddSymbols, AddParts, SaveReceipts>;
 
 struct UploadRequest {
   std::string job_name;

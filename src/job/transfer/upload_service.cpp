@@ -245,6 +245,13 @@ void UploadService::store_symbols(const std::string& name, JobId job_id, const J
   });
 }
 
+void UploadService::save_receipts(const std::string& name, JobId job_id) const {
+  serve_upload(name, job_id, [&](const std::optional<Job>& mirrored) {
+    const std::optional<Job> job = mirrored ? mirrored : find_job(node_.etcd, name);
+    if (job && job->record.state == JobState::kUploading) coordinator_.run_action(*job, SaveReceipts());
+  });
+}
+
 void UploadService::finish_parts(const std::string& name, const FinishOptions& options,
                                  std::span<const FinishedPart> parts) const {
   const PartList sorted = sort_parts(parts);

@@ -16,6 +16,8 @@ class UploadService {
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                std::uint64_t checksum, Bytes segment);
   void store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols) const;
+  /// Does nothing unless the job is uploading.
+  void save_receipts(const std::string& name, JobId job_id) const;
   void finish_parts(const std::string& name, const FinishOptions& options,
                     std::span<const FinishedPart> parts) const;
 

@@ -53,6 +53,7 @@ UploadReply UploadTable::apply_action(UploadAction action, Clock::duration activ
   if (auto* parts = std::get_if<AddParts>(&action)) return {add_parts(std::move(*parts), budget)};
   if (auto* receipt = std::get_if<AddReceipt>(&action)) add_receipt(std::move(*receipt));
   if (const auto* symbols = std::get_if<AddSymbols>(&action)) add_symbols(*symbols, budget);
+  if (std::holds_alternative<SaveReceipts>(action)) write_receipts(budget);
   return {};
 }
 
