@@ -23,3 +23,11 @@ code that resigns, and every rollback restarts the services anyway.
 
 These held as well: rebuilds under load, and after `add`, `remove` and a retirement; a restored voter during the upgrade; a backup of 0.4.0
 restored after a rebuild. `cluster recover` returns while etcd has one voter, which the manual now says.
+
+## Found by the whole suite
+
+- **A refusal dropped the receipts of an upload.** The first refusal changes the job's record, and the coordinator then reloads its table without the unsaved receipts.
+  A refusal that a client reports now saves them first. One that a node records itself can still drop the last few, whose segments are then sent again.
+- **0.3.0 corrupted the set-up of an upgrade test,** once. After its second `cluster recover`, it logged that no two members confirm a revision: the survivor was about
+  ten revisions ahead. The upgraded nodes replaced the survivor's database as damaged, and the cluster never reported itself free of problems. The inferred cause is the commit index that 0.4.0 began to
+  rewrite, so the test now lets that member sync its log. A real cluster in that state would lose the jobs that only the survivor has; the README says so.

@@ -231,6 +231,17 @@ def test_rebuilds_that_are_requested_of_several_stopped_nodes_end_in_one_cluster
         assert not list(tmp_path.glob("machine-*/run/rebuild-*"))
 
 
+def stop_after_log_sync(cluster, node_id):
+    """Only an etcd that gets SIGTERM syncs its commit index. A recovery by 0.3.0 needs that, because the
+    databases diverge if the survivor has applied entries beyond it."""
+    process_id = cluster.processes[node_id].pid
+    member_id = int(run_program("pgrep", "--parent", str(process_id), "etcd"))
+    os.kill(process_id, signal.SIGSTOP)
+    os.kill(member_id, signal.SIGTERM)
+    wait_until(lambda: run_program("ps", "-o", "stat=", "-p", str(member_id)).startswith("Z"))
+    cluster.stop_processes([node_id])
+
+
 @pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 def test_cluster_that_an_earlier_release_recovered_opens_and_can_be_rebuilt(tmp_path, small_input, release):
     old_binary = find_release_binary(release) or pytest.skip(MISSING_BINARY_MESSAGE)
@@ -243,7 +254,9 @@ def test_cluster_that_an_earlier_release_recovered_opens_and_can_be_rebuilt(tmp_
         for name in names:
             cluster.start_all()
             run_program(old_binary, "submit", name, small_input, "--wait", env=cluster.environment)
-            cluster.stop_processes(range(3), signal.SIGTERM)
+            if release == "0.3.0" and name != names[-1]:
+                stop_after_log_sync(cluster, 0)
+            cluster.stop_processes(cluster.processes, signal.SIGTERM)
             if name == names[-1]:
                 break
             assert "with that release" in request_recovery(cluster, 0, exit_code=2).stderr
