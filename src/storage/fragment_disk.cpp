@@ -42,15 +42,16 @@ void FragmentDisk::append_records(const SegmentGroup& key, std::span<const Bytes
     throw UnavailableError(fmt::format("disk is full: {} bytes are free beyond the reserve of {}, {} needed",
                                        free_bytes, reserved_bytes_, size));
   }
-  const auto is_kept = [&](const Bytes& record) {
-    return !is_discarded(parse_record_header(record).value());
-  };
-  std::vector<Bytes> kept_records;
-  if (!std::ranges::all_of(records, is_kept)) {
-    std::ranges::copy_if(records, std::back_inserter(kept_records), is_kept);
-    records = kept_records;
+  const std::shared_ptr<PackGroup> group = find_group(key);
+  std::set<FragmentId> fragments;
+  std::vector<ByteSpan> new_records;
+  for (const Bytes& record : records) {
+    const FragmentId fragment = parse_record_header(record).value();
+    if (fragments.insert(fragment).second && !is_discarded(fragment) &&
+        !(group && group->verify_fragment(fragment)))
+      new_records.emplace_back(record);
   }
-  if (!records.empty()) find_or_create_group(key)->append_records(records);
+  if (!new_records.empty()) find_or_create_group(key)->append_records(new_records);
 }
 
 bool FragmentDisk::read_range(const FragmentRange& range, Bytes& output) {

@@ -17,7 +17,8 @@ class FragmentDisk {
   FragmentDisk(std::filesystem::path directory, std::uint64_t reserved_bytes);
 
   /// Makes well-formed `records` of the group `key` durable with one fsync. Throws if the disk is full,
-  /// the group has been deleted, or I/O fails. Skips the records of discarded segments.
+  /// the group has been deleted, or I/O fails. Skips the records of discarded segments, and of fragments that
+  /// are stored intact: a repair can precede a write, and a write can be resent.
   void append_records(const SegmentGroup& key, std::span<const Bytes> records);
 
   /// Appends the verified bytes of `range` to `output`. Returns false if the fragment is absent, unreadable

@@ -115,7 +115,7 @@ PackContent scan_pack(const ReadMonitor::Read& read, const SegmentGroup& group, 
   return PackScanner(read, group).scan_records(reads_payloads);
 }
 
-FileStamp append_to_pack(const fs::path& path, const FileStamp& expected, std::span<const Bytes> records) {
+FileStamp append_to_pack(const fs::path& path, const FileStamp& expected, std::span<const ByteSpan> records) {
   const bool is_new = expected.size == 0;
   // With O_APPEND, a concurrent truncation leaves a short file instead of a hole.
   const File file(path, O_WRONLY | O_APPEND | (is_new ? O_CREAT | O_EXCL : 0), kPrivateFileMode);
@@ -123,7 +123,7 @@ FileStamp append_to_pack(const fs::path& path, const FileStamp& expected, std::s
     throw CorruptDataError(fmt::format("{} has changed since its last write", path.string()));
   try {
     std::uint64_t offset = expected.size;
-    for (const Bytes& record : records) {
+    for (const ByteSpan record : records) {
       file.write_at(offset, record);
       offset += record.size();
     }

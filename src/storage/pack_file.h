@@ -44,7 +44,7 @@ PackContent scan_pack(const ReadMonitor::Read& read, const SegmentGroup& group, 
 /// The only write path of storage. Creates the pack if `expected.size` is 0, and returns once `records` are
 /// durable. A failure removes them again. Throws CorruptDataError if the pack's stamp is not `expected`.
 FileStamp append_to_pack(const std::filesystem::path& path, const FileStamp& expected,
-                         std::span<const Bytes> records);
+                         std::span<const ByteSpan> records);
 
 /// Frees the disk space outside the records of `sizes_by_offset`, which then reads as zeros.
 /// Returns the new stamp, or `expected` if another process has changed the pack.

@@ -93,7 +93,13 @@ bool PackGroup::delete_fragments(std::span<const FragmentId> fragments) {
   return packs_.empty();
 }
 
-void PackGroup::append_records(std::span<const Bytes> records) {
+bool PackGroup::verify_fragment(const FragmentId& fragment) {
+  if (const auto lock = lock_index(); find_readable_copy(fragment) != fragment) return false;
+  Bytes payload;
+  return read_range({fragment, 0, get_fragment_size(fragment.segment)}, payload);
+}
+
+void PackGroup::append_records(std::span<const ByteSpan> records) {
   auto lock = lock_index();
   if (packs_.empty() || !packs_.rbegin()->second.is_appendable)
     packs_[next_pack_number_++].is_appendable = true;
@@ -118,7 +124,7 @@ void PackGroup::append_records(std::span<const Bytes> records) {
   pack.is_appendable &= stamp.size < kMaxPackSize;
   set_stamp(pack, stamp, previous_stamp.size - pack.used_bytes);
   Location location{number, previous_stamp.size};
-  for (const Bytes& record : records) {
+  for (const ByteSpan record : records) {
     index_[parse_record_header(record).value()] = location;
     location.offset += record.size();
   }

@@ -54,8 +54,11 @@ class PackGroup {
   /// Frees the space of `fragments`, unless their pack is unreadable. Returns whether no pack remains.
   bool delete_fragments(std::span<const FragmentId> fragments);
 
+  /// Reads `fragment` as a whole, and returns whether a readable pack has it intact under its own index.
+  bool verify_fragment(const FragmentId& fragment);
+
   // See FragmentDisk.
-  void append_records(std::span<const Bytes> records);
+  void append_records(std::span<const ByteSpan> records);
   bool read_range(FragmentRange range, Bytes& output);
   FragmentPresence probe_fragment(FragmentId fragment);
   bool has_fragment(const FragmentId& fragment);

@@ -282,18 +282,48 @@ TEST_F(FailedWriteTest, WriteThatSucceedsLateKeepsOnlyItsAcknowledgedAttempt) {
   expect_copy_count({0, 1, 2}, 1);
 }
 
-TEST(DiscardTest, LateRecordOfADiscardedSegmentIsSkipped) {
+class LateRecordTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kSize = 100;
+
+  LateRecordTest() {
+    const PlacementLog placement = change_nodes(PlacementLog(), {0});
+    for (const std::uint64_t segment_id : {1, 2}) {
+      const WritePlan plan =
+          plan_write(placement, {segment_id, kSize, Retention::kInput, 1, [](NodeId) { return true; }});
+      fragments.push_back({kTestJobId, plan.segment});
+      records.push_back(make_record(fragments.back(), make_random_bytes(kSize, segment_id)));
+    }
+  }
+
   const TemporaryDirectory directory;
-  const PlacementLog placement = change_nodes(PlacementLog(), {0});
+  const fs::path path = directory.get_path() / "fragments";
   std::vector<FragmentId> fragments;
   std::vector<Bytes> records;
-  for (const std::uint64_t segment_id : {1, 2}) {
-    const WritePlan plan =
-        plan_write(placement, {segment_id, 100, Retention::kInput, 1, [](NodeId) { return true; }});
-    fragments.push_back({kTestJobId, plan.segment});
-    records.push_back(make_record(fragments.back(), make_random_bytes(100, segment_id)));
+};
+
+TEST_F(LateRecordTest, StoredFragmentTakesNoFurtherSpace) {
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    FragmentDisk disk(path, 0);
+    disk.append_records(fragments[0].get_group(), std::vector{records[0], records[0]});
+    disk.append_records(fragments[0].get_group(), records);
+    EXPECT_EQ(disk.list_fragments(), fragments);
+    EXPECT_EQ(disk.get_used_bytes(), records[0].size() + records[1].size());
   }
-  FragmentDisk disk(directory.get_path() / "fragments", 0);
+}
+
+TEST_F(LateRecordTest, CorruptFragmentIsReplaced) {
+  FragmentDisk disk(path, 0);
+  disk.append_records(fragments[0].get_group(), records);
+  corrupt_byte(fs::directory_iterator(path)->path(), records[0].size() - 1);
+  disk.append_records(fragments[0].get_group(), records);
+  Bytes payload;
+  ASSERT_TRUE(disk.read_range({fragments[0], 0, kSize}, payload));
+  EXPECT_EQ(payload, make_random_bytes(kSize, 1));
+}
+
+TEST_F(LateRecordTest, RecordOfADiscardedSegmentIsSkipped) {
+  FragmentDisk disk(path, 0);
   disk.discard_segments(std::span(fragments).first(1));
   disk.append_records(fragments[0].get_group(), records);
   EXPECT_EQ(disk.list_fragments(), std::vector{fragments[1]});
