@@ -1,4 +1,5 @@
-// The stored form of the CertificateRecords of consecutive output states: a piece of Quotient::records.
+// A piece of Quotient::records has the CertificateRecords of consecutive output states. It is a sequence of
+// runs (record_run.h) in any order, whose keys are the offsets of the states in the piece.
 #pragma once
 
 #include <span>
@@ -16,11 +17,11 @@ struct RecordPiece {
   Buffer<CertificateRecord> records;
 };
 
-/// Decoding restores any records, in any order. Those that follow the rules of certificate.h are smallest.
+/// Keeps all records and their fields, but not their order within a state.
 Bytes encode_record_piece(const RecordPiece& piece);
 
-/// Returns `row_count` + 1 ascending offsets, from 0 to the number of records. It does not check the
-/// records' fields. Throws CorruptDataError.
+/// Returns `row_count` + 1 ascending offsets, from 0 to the number of records. The records of a state ascend
+/// by (round, kind, lane), but may repeat those. It does not check their fields. Throws CorruptDataError.
 RecordPiece decode_record_piece(ByteSpan encoded, std::size_t row_count);
 
 }  // namespace dfamin

@@ -2,46 +2,80 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <memory>
-
-#include "refine/blocks.h"
+#include "base/sort.h"
+#include "refine/certificate/block_records.h"
 #include "refine/context.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collects the records of automaton/certificate.h during the rounds. No function is collective.
 ///
-/// Records are kept by block, so it does not matter which rank has them. At least one rank must add each
-/// record. Repetitions are harmless, but those of different ranks cost bytes in the log. Only the records of
-/// reachable states may be added.
+/// Records are kept by block, so it does not matter which rank has them. Each must be added for at least one
+/// member of its block, by the rank of that member. Repetitions are harmless, but those of different ranks
+/// cost bytes in the log.
 class CertificateRecorder {
  public:
   /// Returns the block of a state, or kNoBlock if another member of that block has staged the same value.
   using GetBlock = absl::FunctionRef<BlockId(LocalIndex)>;
 
-  explicit CertificateRecorder(const RefineContext& context);
-  ~CertificateRecorder();
+  explicit CertificateRecorder(const RefineContext& context)
+      : context_(context), records_(context.shard.memory) {}
 
   /// All ranks call it in each round that has an equation, before they add records.
   void start_round(JumpRule rule, std::vector<PathLane> lanes = {});
 
   /// For kValue, `block` is that after the round, and otherwise that before it. It omits parameters of 0 and
   /// distance values of length 0.
-  void add_record(RecordKind kind, BlockId block, std::uint64_t value, std::uint16_t lane = 0);
+  void add_record(RecordKind kind, BlockId block, std::uint64_t value, std::uint16_t lane = 0) {
+    if (!is_needed(kind, value)) return;
+    PendingColumn& column = columns_[static_cast<std::size_t>(kind) + lane];
+    column.keys.push_back({block, narrow_cast(column.values.size())});
+    column.values.push_back(value);
+    if (++pending_count_ == context_.options.batch_record_count) encode_columns();
+  }
 
   /// Keeps a kValue until finish_round knows the block. It is smallest if `index` ascends within each lane.
-  void stage_value(LocalIndex index, std::uint64_t value, std::uint16_t lane = 0);
+  void stage_value(LocalIndex index, std::uint64_t value, std::uint16_t lane = 0) {
+    if (!is_needed(RecordKind::kValue, value)) return;
+    staged_values_[lane].push_back({index, value});
+    if (staged_values_[lane].size() == kMaxRunLength) encode_staged_values(lane);
+  }
 
-  /// All ranks call it after the split of a round that start_round has started. It appends the round's rule
-  /// to the checkpoint. Returns the bytes that the log must commit with the round, which may be none.
+  /// All ranks call it after the split of a round. If start_round has started that, it appends the rule to
+  /// the checkpoint. Returns the bytes that the log must commit with the round, which may be none.
   Bytes finish_round(GetBlock get_block);
 
-  /// Adopts a result of finish_round, of any rank of an earlier epoch. Throws CorruptDataError.
+  /// Adopts results of finish_round, of any ranks of an earlier epoch. Throws CorruptDataError.
   void restore_records(ByteSpan logged);
 
+  /// Returns the records of all finished rounds.
+  BlockRecords take_records() { return std::move(records_); }
+
  private:
-  struct Records;
-  std::unique_ptr<Records> records_;
+  static constexpr std::size_t kMaxRunLength = 1U << 15;
+
+  struct PendingColumn {
+    Buffer<SortKey<BlockId, std::uint32_t>> keys;  ///< With an index into `values`.
+    Buffer<std::uint64_t> values;
+  };
+
+  bool is_needed(RecordKind kind, std::uint64_t value) const {
+    if (kind != RecordKind::kValue) return value != 0;
+    return rule_->rule == JumpRule::kPathHash || value >= kDistanceLengthUnit;
+  }
+  void encode_staged_values(std::uint16_t lane);
+  void encode_column(RecordColumn column, PendingColumn pending);
+  void encode_columns();
+
+  const RefineContext& context_;
+  BlockRecords records_;
+  // Of the current round.
+  std::optional<RoundRule> rule_;
+  std::vector<PendingColumn> columns_;  ///< By kind plus lane.
+  std::size_t pending_count_ = 0;
+  std::vector<Buffer<KeyedValue>> staged_values_;  ///< By lane. The keys are local indexes.
+  std::vector<Bytes> staged_runs_;
+  Bytes encoded_runs_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
