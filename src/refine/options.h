@@ -19,17 +19,9 @@ struct RefineOptions {
   std::uint32_t seed = kFirstSeed;             ///< Of draw_hash_coefficient: the number of the attempt.
   std::array<unsigned char, 32> input_hash{};  ///< run_engine sets it, unless `seed` is kFirstSeed.
   JumpMode jump_mode = JumpMode::kAutomatic;
-  /// The plain rounds that justify a jump. See jumps/jump_schedule.h for this and the next.
+  /// The plain rounds that justify a jump. See jumps/jump_schedule.h.
   std::uint32_t rounds_per_jump = 1024;
-  std::uint32_t min_early_jump_state_count = 1U << 26;
   RenumberingMode renumbering_mode = RenumberingMode::kAutomatic;
-  /// Smaller inputs get no hash rounds: they run on few machines, where those gain little
-  /// (journal/hash-rounds.md).
-  std::uint32_t min_hashed_state_count = 1U << 23;
-  /// Smaller inputs get no round batches, for the same reason (journal/round-batches.md).
-  std::uint32_t min_batched_state_count = 1U << 23;
-  /// A state is hot if it has this many times the mean in-degree (rounds/hot_states.h).
-  std::uint32_t hot_degree_factor = 32;
   /// The keys of a block that was born with at least this many members may be spread over all ranks.
   std::uint32_t heavy_block_size = 1U << 14;
   /// A rank sends about this many records in one exchange, at most.

@@ -9,7 +9,6 @@
 #include "engine/run_count.h"
 #include "generate/generator.h"
 #include "refine/bitmap.h"
-#include "refine/hashing/digit_exchange.h"
 #include "rows/stored_automaton.h"
 #include "tests/engine/faulty_communicator.h"
 #include "tests/support/temporary_directory.h"
@@ -138,45 +137,6 @@ TEST_F(EdgeIndexTest, StaysInMemoryIfTheDiskIsFull) {
   space.begin_epoch(std::filesystem::space(directory.get_path()).capacity);
   EXPECT_GE(check_index(generate_input("ids"), 2, 1), 4);
   EXPECT_TRUE(space.has_refused_write());
-}
-
-Bytes pack_digits_of(std::span<const StateId> states) {
-  Bytes digits(count_digit_bytes(states.size()), std::byte{});
-  for (std::size_t index = 0; index < states.size(); ++index) {
-    digits[index / kDigitsPerByte] |= static_cast<std::byte>(mix_bits(states[index]) & kDigitMask)
-                                      << index % kDigitsPerByte * kDigitBits;
-  }
-  return digits;
-}
-
-void expect_digits_in_exchanges(const Automaton& input, std::uint64_t exchange_count) {
-  constexpr Rank kRankCount = 27;  // Nine nodes, and an incomplete last group of relays.
-  index_on_ranks(input, kRankCount, {},
-                 [&](const Shard& shard, const EdgeIndex& edges, const auto& communicator) {
-                   Buffer<StateId> states;
-                   Buffer<StateId> targets;
-                   for (LocalIndex index{}; index < shard.local_state_count; ++index) {
-                     states.push_back(shard.get_state(index));
-                     targets.append(input.rows.get_row(states.back()));
-                   }
-                   sort_distinct_keys(targets);
-                   const DigitExchange exchange(shard, {&edges, 1});
-                   const std::uint64_t old_count = communicator.get_operation_count();
-                   const auto exchange_messages = [&](Outbox<std::byte>& messages) {
-                     messages = shard.communicator.exchange_bytes(std::move(messages), 0, {}).messages;
-                   };
-                   EXPECT_TRUE(exchange.exchange_digits(pack_digits_of(states), exchange_messages).at(0) ==
-                               pack_digits_of(targets));
-                   EXPECT_EQ(communicator.get_operation_count() - old_count, exchange_count);
-                 });
-}
-
-TEST(DigitExchange, UsesRelaysOnlyIfFewRanksOwnMostTargets) {
-  Automaton input = generate_input("random");
-  expect_digits_in_exchanges(input, 2);
-  for (std::size_t index = 0; index < input.rows.targets.size(); ++index)
-    input.rows.targets[index] %= index % 200 == 0 ? 500 : 3;
-  expect_digits_in_exchanges(input, 3);
 }
 
 }  // namespace

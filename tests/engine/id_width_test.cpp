@@ -19,11 +19,7 @@ RefineOptions choose_options(RandomEngine& random) {
   RefineOptions options{.seed = kFirstSeed + static_cast<std::uint32_t>(random() % 2),
                         .jump_mode = kJumpModes[random() % kJumpModes.size()],
                         .rounds_per_jump = 8};
-  if (random() % 2 == 0) options.min_early_jump_state_count = 0;
   if (random() % 3 == 0) options.renumbering_mode = RenumberingMode::kAlways;
-  if (random() % 3 == 0) options.min_hashed_state_count = 0;
-  if (random() % 2 == 0) options.min_batched_state_count = 0;
-  options.hot_degree_factor = 1 + random() % 3;
   options.heavy_block_size = 2U << random() % 8;
   options.batch_record_count = 8U << random() % 9;
   options.spread_key_count = 1U << random() % 6;

@@ -19,7 +19,7 @@ constexpr std::uint32_t kMaxRoundCount = 100;
 /// Plain rounds, or a solver that takes one exchange a level, need at least kDepth operations.
 constexpr std::uint64_t kMaxOperationCount = 3000;
 /// Scales the schedule down to small inputs.
-constexpr RefineOptions kEagerOptions{.rounds_per_jump = 64, .min_early_jump_state_count = 0};
+constexpr RefineOptions kEagerOptions{.rounds_per_jump = 64};
 
 Automaton allocate_rows(StateId state_count, std::uint32_t symbol_count) {
   return {{state_count, symbol_count, 0},
@@ -264,7 +264,6 @@ TEST(Jumps, ContinueEachPointerJumpingFromSavedLinks) {
   append_chains(200, chains);
   RandomEngine random(1);
   const std::map<LinkKind, Automaton> inputs{
-      {LinkKind::kEstimatedDepths, chains},
       {LinkKind::kExactDepths, shuffle_states(chains, random)},
       {LinkKind::kPathHashes,
        shuffle_states(

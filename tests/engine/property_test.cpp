@@ -18,21 +18,10 @@ constexpr std::uint64_t kCaseCount = 200;  // Sanitizer builds are ten times slo
 
 Rank choose_rank_count(RandomEngine& random) { return 1 + random() % 7; }
 
-/// Options that decide the numbering. Half of the cases have round batches.
-RefineOptions choose_numbering(RandomEngine& random, JumpMode jump_mode) {
-  RefineOptions options{.jump_mode = jump_mode};
-  if (random() % 2 == 0) {
-    options.min_batched_state_count = 0;
-    options.heavy_block_size = 2U << random() % 12;
-    options.hot_degree_factor = 1 + std::countr_zero(options.heavy_block_size) % 3;
-  }
-  return options;
-}
-
 /// Adds limits that do not change the numbering, and are small enough that slices, spreading and every form
 /// of a round occur.
 RefineOptions choose_limits(RandomEngine& random, RefineOptions options) {
-  if (options.min_batched_state_count != 0) options.heavy_block_size = 2U << random() % 7;
+  options.heavy_block_size = 2U << random() % 7;
   options.batch_record_count = 8U << random() % 9;
   options.spread_key_count = 1U << random() % 6;
   options.narrow_state_count = (1U << random() % 8) - 1;
@@ -65,7 +54,7 @@ Checkpoint check_automaton(const Automaton& input, const RefineOptions& options,
 }
 
 Checkpoint check_automaton(const Automaton& input, JumpMode jump_mode, RandomEngine& random) {
-  return check_automaton(input, choose_numbering(random, jump_mode), random);
+  return check_automaton(input, RefineOptions{.jump_mode = jump_mode}, random);
 }
 
 /// The seeds start at the value of --gtest_random_seed, which is 0 by default.
@@ -106,7 +95,7 @@ TEST(EngineProperty, MinimizesAutomataWithMostlyUnreachableStates) {
 TEST(EngineProperty, ResumesGatherRoundsWithTheSameNumbering) {
   for_each_seed(kCaseCount / 20, [](RandomEngine& random) {
     const Automaton input = make_dense_automaton(random, 300);
-    const RefineOptions options = choose_numbering(random, JumpMode::kOff);
+    const RefineOptions options{.jump_mode = JumpMode::kOff};
     const Checkpoint expected = check_automaton(input, options, random);
     SimulatedJob job(input, choose_rank_count(random), random());
     for (std::uint64_t limit = 8; !job.run_epoch(choose_limits(random, options), limit);
@@ -118,42 +107,11 @@ TEST(EngineProperty, ResumesGatherRoundsWithTheSameNumbering) {
   });
 }
 
-TEST(EngineProperty, ResumesHashRoundsWithTheSameNumbering) {
-  std::set<std::uint32_t> pass_counts;
-  const auto check_resumption = [&](const Automaton& input, RandomEngine& random) {
-    RefineOptions options = choose_numbering(random, random() % 2 == 0 ? JumpMode::kOff : JumpMode::kForced);
-    options.min_hashed_state_count = 0;
-    SimulatedJob single(input, 1, random());
-    single.run_epoch(options);
-    pass_counts.insert(single.get_checkpoint().quotient.traces.pass_count);
-
-    SimulatedJob job(input, choose_rank_count(random), random());
-    for (std::uint64_t limit = 8; !job.run_epoch(choose_limits(random, options), limit);
-         limit += 1 + limit / 4) {
-      job.change_membership();
-    }
-    expect_minimal_output(job, minimize_with_moore(input));
-    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
-              single.get_checkpoint().progress.numbering_digest);
-    EXPECT_EQ(job.get_checkpoint().quotient.traces.pass_count,
-              single.get_checkpoint().quotient.traces.pass_count);
-  };
-  for_each_seed(kCaseCount / 8, [&](RandomEngine& random) {
-    check_resumption(
-        random() % 2 == 0 ? make_shallow_automaton(random, 1000) : make_deep_automaton(random, 100), random);
-  });
-  // Hardly any automaton above gains enough from its second pass to get a third.
-  for_each_seed(kCaseCount / 100, [&](RandomEngine& random) {
-    check_resumption(make_chain_of_hot_states(random, 2500), random);
-  });
-  EXPECT_GT(*pass_counts.rbegin(), 2);
-}
-
 TEST(EngineProperty, ResumesAfterDamageToScratchFilesWithTheSameNumbering) {
   std::uint32_t error_count = 0;
   for_each_seed(kCaseCount / 10, [&](RandomEngine& random) {
     const Automaton input = make_shallow_automaton(random, 300);
-    const RefineOptions options = choose_numbering(random, JumpMode::kOff);
+    const RefineOptions options{.jump_mode = JumpMode::kOff};
     const Checkpoint expected = check_automaton(input, options, random);
     SimulatedJob job(input, choose_rank_count(random), random());
     job.schedule_scratch_damage(static_cast<std::int64_t>(random() % 60));
@@ -171,101 +129,10 @@ TEST(EngineProperty, MinimizesDeepAutomataWithoutJumps) {
   });
 }
 
-/// Checks that batches run the plain rounds, with one numbering on any ranks and after crashes. Returns
-/// whether that numbering differs from the plain one.
-bool check_batches(const Automaton& input, const RefineOptions& options, RandomEngine& random) {
-  SimulatedJob plain(input, 1, random());
-  plain.run_epoch({.jump_mode = JumpMode::kOff});
-  SimulatedJob single(input, 1, random());
-  single.run_epoch(options);
-  const std::uint64_t expected_digest = single.get_checkpoint().progress.numbering_digest;
-
-  SimulatedJob job(input, choose_rank_count(random), random());
-  for (std::uint64_t limit = 60; !job.run_epoch(choose_limits(random, options), limit + random() % limit);
-       limit += limit / 4)
-    job.change_membership();
-  EXPECT_EQ(job.get_checkpoint().block_counts, plain.get_checkpoint().block_counts);
-  EXPECT_EQ(job.get_checkpoint().digest, plain.get_checkpoint().digest);
-  EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected_digest);
-  return expected_digest != plain.get_checkpoint().progress.numbering_digest;
-}
-
-RefineOptions choose_batch_options(RandomEngine& random) {
-  return {.jump_mode = JumpMode::kOff,
-          .min_batched_state_count = 0,
-          .hot_degree_factor = 1U << random() % 3,
-          .heavy_block_size = 2U << random() % 12};
-}
-
-TEST(EngineProperty, BatchesRunTheSameRoundsOnAnyRanksAndAfterCrashes) {
-  std::uint64_t renumbered_case_count = 0;
-  for_each_seed(kCaseCount / 10, [&](RandomEngine& random) {
-    const Automaton input = random() % 4 == 0 ? make_chain_of_hot_states(random, 50 + random() % 200)
-                                              : make_deep_automaton(random, 400);
-    renumbered_case_count += check_batches(input, choose_batch_options(random), random) ? 1 : 0;
-  });
-  // Otherwise the digests would not show where the batches end.
-  EXPECT_GT(renumbered_case_count, kCaseCount / 40);
-}
-
-// The literals of a rule set lead back to hot states, which cause vetoes and conflicts.
-TEST(EngineProperty, VetoesKeepTheRoundsExactOnAnyRanksAndAfterCrashes) {
-  for_each_seed(kCaseCount / 100, [](RandomEngine& random) {
-    RefineOptions options = choose_batch_options(random);
-    options.heavy_block_size = RefineOptions().heavy_block_size;
-    const GeneratorOptions rule_set{
-        .family = "ids", .state_count = 8000, .symbol_count = 16, .seed = random()};
-    check_batches(make_generator(rule_set)->generate_automaton(), options, random);
-  });
-}
-
-/// Symbol i starts a literal of 3 (i + 1) such symbols in state 0, to which every mismatch returns.
-Automaton make_literals(std::uint32_t literal_count) {
-  std::string start_row = "0:";
-  std::string other_rows;
-  for (StateId literal = 0, state = 1; literal < literal_count; ++literal) {
-    start_row.append(" ").append(std::to_string(state));
-    for (const StateId last_state = state + 3 * literal + 2; state <= last_state; ++state) {
-      other_rows += state == last_state ? " / 1:" : " / 0:";
-      for (StateId symbol = 0; symbol < literal_count; ++symbol)
-        other_rows.append(" ").append(
-            std::to_string(symbol == literal && state != last_state ? state + 1 : 0));
-    }
-  }
-  return parse_automaton(start_row + other_rows);
-}
-
-TEST(EngineProperty, VetoesKeepABatchRunningWhenALiteralReachesAHotState) {
-  constexpr std::uint32_t kLiteralCount = 60;
-  const auto count_operations = [input = make_literals(kLiteralCount)](std::uint32_t hot_degree_factor) {
-    SimulatedJob job(input, 4, 1);
-    job.run_epoch({.jump_mode = JumpMode::kOff,
-                   .min_batched_state_count = 0,
-                   .hot_degree_factor = hot_degree_factor,
-                   .narrow_state_count = 0});
-    return job.get_operation_count();
-  };
-  // The end of a batch costs two exchanges.
-  EXPECT_GT(count_operations(kNoState),
-            count_operations(RefineOptions().hot_degree_factor) + 1.5 * kLiteralCount);
-}
-
 Automaton make_chain(StateId last_state) {
   std::string chain;
   for (StateId state = 1; state <= last_state; ++state) chain += "0: " + std::to_string(state) + " / ";
   return parse_automaton(chain + "1: " + std::to_string(last_state));
-}
-
-TEST(EngineProperty, BatchesSaveAlmostTwoExchangesInEachRoundOfAChain) {
-  constexpr StateId kRoundCount = 600;
-  const auto count_operations = [](std::uint32_t min_batched_state_count) {
-    SimulatedJob job(make_chain(kRoundCount), 4, 1);
-    job.run_epoch({.jump_mode = JumpMode::kOff,
-                   .min_batched_state_count = min_batched_state_count,
-                   .narrow_state_count = 0});
-    return job.get_operation_count();
-  };
-  EXPECT_GT(count_operations(kNoState), count_operations(0) + 1.8 * kRoundCount);
 }
 
 /// Returns the fewest rounds that jobs on a chain commit within 1,000 operations. An exchange round takes
@@ -313,8 +180,7 @@ TEST(EngineProperty, ResumesAfterCrashesWithTheSameNumbering) {
   for_each_seed(kCaseCount / 2, [&](RandomEngine& random) {
     const Automaton input =
         random() % 4 == 0 ? make_shallow_automaton(random, 150) : make_deep_automaton(random, 50);
-    const RefineOptions options =
-        choose_numbering(random, random() % 3 == 0 ? JumpMode::kOff : JumpMode::kForced);
+    const RefineOptions options{.jump_mode = random() % 3 == 0 ? JumpMode::kOff : JumpMode::kForced};
     SimulatedJob undisturbed(input, 2, random());
     undisturbed.run_epoch(options);
 

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "collective/in_process.h"
-#include "refine/hashing/pass_gain.h"
 #include "refine/rounds/key_routes.h"
 #include "refine/rounds/round_log.h"
 #include "refine/rounds/rounds.h"
@@ -48,32 +47,6 @@ void run_on_ranks(const RefineOptions& options, auto run_rank) {
     Checkpoint checkpoint;
     NullSink sink;
     run_rank(RefineContext{shard, options, rows, checkpoint, sink}, communicator);
-  });
-}
-
-TEST(Skew, DeliversEachSampledSubblockOfAHugeBlockOnce) {
-  constexpr StateId kWordCount = 2048;
-  constexpr std::uint64_t kSampleSpacing = 64;
-  constexpr std::uint64_t kSubblockBytes = 20;
-  run_on_ranks({}, [&](const RefineContext& context, const FaultyCommunicator& communicator) {
-    const Shard& shard = context.shard;
-    std::vector<EdgeIndex> indexes;
-    update_edge_indexes(shard, context.input, indexes);
-    const Subscriptions subscriptions = build_subscriptions(context, indexes);
-    Buffer<TraceWord> words(shard.local_state_count);
-    for (LocalIndex index{}; index < words.size(); ++index)
-      words[index] = shard.get_state(index) % kWordCount;
-
-    const std::uint64_t old_bytes = communicator.get_received_bytes();
-    const auto sample = sample_subblocks(shard, subscriptions, Buffer<std::uint64_t>(words.size(), 0), words);
-    const auto exchange_messages = [&](const Summary& summary, Outbox<SampledSubblock>& outbox) {
-      auto [messages, summaries] = exchange_records(shard.communicator, outbox, {.summary = summary});
-      outbox = std::move(messages);
-      return summaries;
-    };
-    EXPECT_EQ(estimate_pass_gain(shard, sample, exchange_messages),
-              kSampleSpacing * (kStateCount - kStateCount / kWordCount));
-    EXPECT_LT(communicator.get_received_bytes() - old_bytes, 3 * kSubblockBytes * kWordCount);
   });
 }
 

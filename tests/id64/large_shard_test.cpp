@@ -6,7 +6,6 @@
 #include "engine/resources.h"
 #include "refine/block_layout.h"
 #include "refine/index/edge_index.h"
-#include "refine/rounds/batch_policy.h"
 #include "refine/rounds/numbering.h"
 #include "rows/row_codec.h"
 #include "rows/row_set.h"
@@ -183,11 +182,6 @@ TEST(LargePolicyTest, ResultsAscendWithTheStateCount) {
         estimate_resources({{state_count, 64}, 5 * state_count, 20 * state_count});
     memory_sizes.push_back(estimate.memory_bytes);
     storage_sizes.push_back(estimate.storage_bytes);
-
-    // A batch of two rounds at this cost is profitable from 2^30 states on.
-    Checkpoint checkpoint{.input = {{state_count, 64}}};
-    schedule_after_batch(checkpoint, /*round_count=*/2, /*propagation_cost=*/1U << 28, /*hot_state_count=*/0);
-    EXPECT_EQ(checkpoint.batch_schedule.backoff_round_count, 0) << state_count;
   }
   for (const std::vector<std::uint64_t>& sizes : {memory_sizes, storage_sizes})
     EXPECT_EQ(std::ranges::adjacent_find(sizes, std::greater_equal()), sizes.end());

@@ -19,9 +19,6 @@ constexpr std::uint64_t kLostShare = 3;
 constexpr std::uint64_t kMaxPeriodicBlockCount = 16;
 constexpr StateCount kLargeBlockSize = 32;
 constexpr std::uint32_t kProbedPathLength = 10;
-/// See estimate_depths.
-constexpr std::uint32_t kRootInDegree = 1U << 18;
-constexpr std::uint32_t kForcedRootInDegree = 32;
 /// The partition and the arrays of compute_exact_depths. Its patches get the rest of the memory.
 constexpr std::uint64_t kDepthBytesPerState = 96;
 constexpr std::uint64_t kDepthBytesPerPatch = 8;
@@ -117,7 +114,7 @@ DistanceEquation load_or_make_equation(const JumpScope& scope, std::span<const S
 std::uint32_t JumpPlanner::get_next_check_round() const {
   const Checkpoint& checkpoint = context_.checkpoint;
   if (context_.options.jump_mode == JumpMode::kOff) return UINT32_MAX;
-  return std::max(checkpoint.next_jump_check_round, is_forced() ? 1 : get_first_check_round(checkpoint));
+  return std::max(checkpoint.next_jump_check_round, is_forced() ? 1 : kFirstCheckRound);
 }
 
 void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
@@ -131,7 +128,7 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
                         round.indexes,
                         round.subscriptions,
                         number == first_round_};
-  // The probes and estimate_depths need memory before a jump is certain.
+  // The probes need memory before a jump is certain.
   const auto release_memory = [&] {
     round.partition.release_memory();
     round.fingerprints.release_memory();
@@ -147,9 +144,6 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
   } else if (is_forced()) {
     release_memory();
     jump = try_forced_jump(scope, begin_jump);
-  } else if (is_early_jump_due(scope)) {
-    release_memory();
-    jump = try_early_jump(scope, begin_jump);
   }
   const bool is_due = !jump && !is_forced() && is_jump_due(scope);
   if (is_due) {
@@ -168,9 +162,6 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_forced_jump(const JumpScope& s
   const std::uint64_t choice =
       mix_bits(fold_pair(context_.checkpoint.progress.round, scope.first_newest_block));
   if (choice % 2 != 0) return try_path_hash_jump(scope, begin_jump);
-  if (choice % 4 == 0) {
-    if (std::optional<Jump> jump = try_early_jump(scope, begin_jump)) return jump;
-  }
   return try_distance_jump(scope, begin_jump);
 }
 
@@ -180,21 +171,6 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_both_rules(const JumpScope& sc
           starts_with_hash ? try_path_hash_jump(scope, begin_jump) : try_distance_jump(scope, begin_jump))
     return jump;
   return starts_with_hash ? try_distance_jump(scope, begin_jump) : try_path_hash_jump(scope, begin_jump);
-}
-
-std::optional<JumpPlanner::Jump> JumpPlanner::try_early_jump(const JumpScope& scope,
-                                                             BeginJump begin_jump) const {
-  if (!can_distances_help(scope)) return std::nullopt;
-  scope.shard.report_step({"jump: depths"});
-  const std::optional<StateDepths> depths =
-      estimate_depths(scope, is_forced() ? kForcedRootInDegree : kRootInDegree);
-  if (!depths || exceeds_jump_length(scope.shard, depths->depths)) return std::nullopt;
-  begin_jump(kJumpBytesPerState);
-  scope.shard.report_step({"jump"});
-  return Jump{
-      .rule = JumpRule::kDistance,
-      .columns = solve_distances(scope, *depths,
-                                 load_or_make_equation(scope, depths->depths, /*reverses_direction=*/false))};
 }
 
 std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope& scope,

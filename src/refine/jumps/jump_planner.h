@@ -25,8 +25,6 @@ class JumpPlanner {
 
   /// Whether to call consider_jump in the current round. Equal on all ranks.
   bool is_check_due() const { return context_.checkpoint.progress.round >= get_next_check_round(); }
-  /// No check is due before this round.
-  std::uint32_t get_next_check_round() const;
 
   /// Collective. If a jump is due, adds its values to the fingerprints and its certificate to the checkpoint.
   void consider_jump(const JumpRound& round, RoundLog& log);
@@ -42,10 +40,10 @@ class JumpPlanner {
   /// `bytes_per_state`.
   using BeginJump = absl::FunctionRef<void(std::uint64_t bytes_per_state)>;
 
+  std::uint32_t get_next_check_round() const;
   bool is_forced() const { return context_.options.jump_mode == JumpMode::kForced; }
   // These return nothing if a probe shows that the jump would not help.
   std::optional<Jump> try_forced_jump(const JumpScope& scope, BeginJump begin_jump);
-  std::optional<Jump> try_early_jump(const JumpScope& scope, BeginJump begin_jump) const;
   std::optional<Jump> try_distance_jump(const JumpScope& scope, BeginJump begin_jump);
   std::optional<Jump> try_path_hash_jump(const JumpScope& scope, BeginJump begin_jump) const;
   std::optional<Jump> try_both_rules(const JumpScope& scope, BeginJump begin_jump);

@@ -6,8 +6,6 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::uint32_t kMinCheckInterval = 16;
-/// Hash rounds have done the work of the first interval, and two plain rounds supply the sources.
-constexpr std::uint32_t kFirstCheckAfterHashing = 3;
 /// A forecast of the remaining rounds must hold for this fraction of the states.
 constexpr std::uint64_t kSlowShare = 8;
 /// A forecast from the block count alone must hold even if this many states remain in each block.
@@ -25,8 +23,7 @@ std::uint64_t get_gain(const Checkpoint& checkpoint, const JumpCertificate& jump
 /// Returns the number of rounds since the last jump.
 std::uint32_t count_plain_rounds(const Checkpoint& checkpoint) {
   const std::vector<JumpCertificate>& jumps = checkpoint.quotient.jumps;
-  return jumps.empty() ? checkpoint.get_reported_progress().round
-                       : checkpoint.progress.round - jumps.back().round;
+  return jumps.empty() ? checkpoint.progress.round : checkpoint.progress.round - jumps.back().round;
 }
 
 /// Collective. Whether many states are in blocks that would last `round_count` more rounds.
@@ -37,7 +34,7 @@ bool has_slow_blocks(const JumpScope& scope, std::uint64_t round_count) {
 /// Collective. Whether `round_count` more rounds seem to remain. For most inputs, the block count refutes
 /// that without communication.
 bool is_far_from_end(const JumpScope& scope, std::uint64_t round_count) {
-  const Progress progress = scope.context.checkpoint.get_reported_progress();
+  const Progress& progress = scope.context.checkpoint.progress;
   const std::uint64_t extrapolated_count =
       (scope.shard.shape.state_count - progress.block_count) * progress.round / progress.block_count;
   return extrapolated_count >= round_count &&
@@ -45,10 +42,6 @@ bool is_far_from_end(const JumpScope& scope, std::uint64_t round_count) {
 }
 
 }  // namespace
-
-std::uint32_t get_first_check_round(const Checkpoint& checkpoint) {
-  return checkpoint.quotient.traces.pass_count == 0 ? kMinCheckInterval : kFirstCheckAfterHashing;
-}
 
 std::uint32_t get_check_interval(const Checkpoint& checkpoint) {
   return std::max(kMinCheckInterval, count_plain_rounds(checkpoint) / 4);
@@ -75,16 +68,7 @@ bool is_jump_due(const JumpScope& scope) {
   const std::uint64_t required_gain = get_price(context.options) * required_count / plain_count;
   if (!jumps.empty() && get_gain(checkpoint, jumps.back()) >= required_gain) return true;
   // A forecast can stay wrong, so it is believed at the first check and once more.
-  return (jumps.empty() || jumps.back().round == get_first_check_round(checkpoint)) &&
-         is_far_from_end(scope, required_gain);
-}
-
-// The last blocks of a rule set last about twice as long as the slowest eighth, hence a quarter of the price.
-bool is_early_jump_due(const JumpScope& scope) {
-  const RefineContext& context = scope.context;
-  return scope.shard.shape.state_count >= context.options.min_early_jump_state_count &&
-         context.checkpoint.progress.round == get_first_check_round(context.checkpoint) &&
-         has_slow_blocks(scope, get_price(context.options) / 4);
+  return (jumps.empty() || jumps.back().round == kFirstCheckRound) && is_far_from_end(scope, required_gain);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -11,7 +11,7 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-std::uint32_t get_first_check_round(const Checkpoint& checkpoint);
+inline constexpr std::uint32_t kFirstCheckRound = 16;
 
 /// Returns the number of rounds from the current check to the next.
 std::uint32_t get_check_interval(const Checkpoint& checkpoint);
@@ -24,9 +24,5 @@ bool has_failed(const RefineContext& context, const JumpCertificate& jump);
 
 /// Collective. Whether the current round is worth a jump of any kind.
 bool is_jump_due(const JumpScope& scope);
-
-/// Collective. Whether it is worth a jump by estimate_depths, at half the price. That is tried once, and only
-/// on an input that is large enough for dozens of machines: on fewer, the rounds that it can save cost less.
-bool is_early_jump_due(const JumpScope& scope);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

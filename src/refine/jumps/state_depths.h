@@ -24,13 +24,4 @@ void carry_depths(const RefineContext& context, std::span<const StateId> parents
                   std::span<const SearchDepth> depths,
                   absl::FunctionRef<void(LocalIndex, SearchDepth depth)> lower_depth, SavedLinks saved_links);
 
-/// Collective. Returns the depths in the forest of lowest predecessors, which cost a fraction of the exact
-/// ones, if a sample shows that the states are numbered breadth-first. An error can only make a jump less
-/// effective.
-///
-/// A rule such as `A.*B` copies the whole automaton, and the copy lies deeper. Its sources would outrank
-/// those of the original wherever the two still share blocks. So the states with an in-degree of at least
-/// `root_in_degree`, such as the start of a copy, are roots too.
-std::optional<StateDepths> estimate_depths(const JumpScope& scope, std::uint32_t root_in_degree);
-
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

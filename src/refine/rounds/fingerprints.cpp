@@ -59,29 +59,24 @@ void Fingerprints::attach_indexes(std::span<const EdgeIndex> indexes) {
   }
 }
 
-void Fingerprints::add_changes(std::span<const ChildChange> changes) { add_to_predecessors(changes); }
-void Fingerprints::add_changes(std::span<const BatchChange> changes) { add_to_predecessors(changes); }
-
 void Fingerprints::add_row(Position position, std::span<const StateId> child_indexes) {
   add_to_state(position, std::inner_product(child_indexes.begin(), child_indexes.end(),
                                             symbol_coefficients_.begin(), Uint128{0}));
 }
 
 void Fingerprints::add_value(Position position, std::uint64_t value) {
-  add_to_state(position, hash_label_and_trace(0, value));
+  const auto coefficients = std::span(symbol_coefficients_).last(kValueCoefficientCount);
+  add_to_state(position, coefficients[1] * get_high(value) + coefficients[2] * get_low(value));
   // Callers visit the chunks in order, but not the positions within them.
   prefetch_to_l2(differences_.data() +
                  std::min<std::size_t>(position + (std::size_t{1} << kMaxChunkBits), position_count_));
 }
 
-Uint128 Fingerprints::hash_label_and_trace(Label label, std::uint64_t trace_hash) const {
-  const auto coefficients = std::span(symbol_coefficients_).last(kValueCoefficientCount);
-  return coefficients[0] * label + coefficients[1] * get_high(trace_hash) +
-         coefficients[2] * get_low(trace_hash);
+Uint128 Fingerprints::hash_label(Label label) const {
+  return std::span(symbol_coefficients_).last(kValueCoefficientCount)[0] * label;
 }
 
-template <typename StateChange>
-void Fingerprints::add_to_predecessors(std::span<const StateChange> changes) {
+void Fingerprints::add_changes(std::span<const ChildChange> changes) {
   if (changes.empty()) return;
   std::array<ChangedRun, 2 * kMaxBatchSize> runs;
   ChangedRun* end = runs.data();
@@ -89,9 +84,9 @@ void Fingerprints::add_to_predecessors(std::span<const StateChange> changes) {
   std::uint32_t first_position = 0;
   for (const EdgeIndex& edges : indexes_) {
     edges.for_each_run(changes,
-                       [&, coefficients, first_position](const StateChange& change, EdgeIndex::Run run) {
+                       [&, coefficients, first_position](const ChildChange& change, EdgeIndex::Run run) {
                          *end++ = {first_position + run.first, first_position + run.end,
-                                   &coefficients[run.symbol_set], change.get_value()};
+                                   &coefficients[run.symbol_set], change.child_index};
                          if (end == runs.end()) add_runs({runs.data(), std::exchange(end, runs.data())});
                        });
     coefficients += edges.get_symbol_sets().size();

@@ -43,7 +43,6 @@ class Fingerprints {
   /// Adds the value of each of `changes` to the predecessors of its state. A state changes at most once in a
   /// round. Requires attach_indexes, unless there are no changes.
   void add_changes(std::span<const ChildChange> changes);
-  void add_changes(std::span<const BatchChange> changes);
 
   /// Adds the changes of all targets of one state: for each symbol the target's child index, or 0.
   void add_row(Position position, std::span<const StateId> child_indexes);
@@ -51,8 +50,8 @@ class Fingerprints {
   /// Adds a jump value to the fingerprint of one state. 0 has no effect.
   void add_value(Position position, std::uint64_t value);
 
-  /// Returns the fingerprint of round 0, which is 0 if both arguments are.
-  Uint128 hash_label_and_trace(Label label, std::uint64_t trace_hash) const;
+  /// Returns the fingerprint of round 0, which is 0 if `label` is.
+  Uint128 hash_label(Label label) const;
 
   /// Calls `visit` with the tracked states whose fingerprint is not 0, in batches and in ascending order, and
   /// resets all fingerprints.
@@ -70,8 +69,6 @@ class Fingerprints {
   };
   class StateBatch;
 
-  template <typename StateChange>
-  void add_to_predecessors(std::span<const StateChange> changes);
   std::span<ChangedRun> remove_untracked_runs(std::span<ChangedRun> runs) const;
   void add_runs(std::span<ChangedRun> runs);
   template <bool kMarksPositions>

@@ -10,8 +10,6 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 struct Key {
   /// The bits of the last word of `fingerprint` that KeyGrouper can sort by.
   static constexpr unsigned kMaxLastWordBits = 24;
-  /// An unused bit of the last word of `fingerprint`, for is_linked.
-  static constexpr std::uint32_t kLinkFlag = 1U << 31;
 
   PackedId order;  ///< BlockLayout::get_order of the block.
   /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.
@@ -19,8 +17,6 @@ struct Key {
   PackedId weighted_size;
 
   bool is_heavy() const { return fingerprint[2] % 2 != 0; }
-  /// Whether `order` is the index of an earlier key of the same round batch (batch_keys.h).
-  bool is_linked() const { return (fingerprint[2] & kLinkFlag) != 0; }
   /// Compares the block and the fingerprint, without a branch.
   bool has_same_subblock(const Key& other) const {
     struct Words {

@@ -21,8 +21,7 @@ void write_key(const StateFingerprint& state, BlockMembership member, Key& key) 
   key.order = member.block;
   std::memcpy(key.fingerprint.data(), &leading_words, sizeof leading_words);
   key.fingerprint[2] =
-      select_value(member.size_class == SizeClass::kHeavy, state.low >> kDroppedBitCount | 1, 0U) |
-      member.is_linked * Key::kLinkFlag;
+      select_value(member.size_class == SizeClass::kHeavy, state.low >> kDroppedBitCount | 1, 0U);
   key.weighted_size = member.get_weighted_size();
 }
 
@@ -73,8 +72,7 @@ void KeyCollector::close_page() {
   keys_.touched_count += touched_states_.size();
   const BlockOrder block_order = partition_.get_layout();
   for (Key& key : keys_.key_pages.emplace_back(combiner_.take_keys()))
-    key.order =
-        select_value<BlockSortKey>(key.is_linked(), key.order, block_order.get_order(BlockId(key.order)));
+    key.order = block_order.get_order(BlockId(key.order));
   previous_page_state_count_ = touched_states_.size();
   touched_states_.shrink_to_fit();
   keys_.state_pages.push_back(std::exchange(touched_states_, {}));

@@ -23,7 +23,6 @@ struct BlockMembership {
   std::uint32_t state_offset : kMaxChunkBits;  ///< From the first state of its chunk.
   SizeClass size_class : 2;
   std::uint32_t size_exponent : 5;
-  std::uint32_t is_linked : 1;  ///< See RankPartition::link_member.
 };
 
 /// A state with a nonzero fingerprint.

@@ -10,6 +10,30 @@ namespace {
 /// Lookups in shared memory need no large batch, so their buffers can stay in the cache.
 constexpr std::size_t kCachedTargetCount = 8192;
 
+/// Appends `changes` to the messages for their subscribers, and subtracts the copies from `copy_budget`.
+/// Stops once that is spent, and returns the changes that are left. The cache misses of each loop overlap.
+std::span<const ChildChange> distribute_changes(const Shard& shard, const Subscriptions& subscriptions,
+                                                std::span<const ChildChange> changes,
+                                                std::int64_t& copy_budget, Outbox<ChildChange>& outbox) {
+  if (shard.rank_count == 1) outbox[0].append(std::exchange(changes, {}));
+  std::array<LocalIndex, 64> indexes;
+  while (!changes.empty() && copy_budget > 0) {
+    const std::size_t group_size = std::min(indexes.size(), changes.size());
+    for (std::size_t item = 0; item < group_size; ++item) {
+      indexes[item] = shard.placement.locate_state(changes[item].state).index;
+      subscriptions.prefetch_list(indexes[item]);
+    }
+    for (std::size_t item = 0; item < group_size; ++item) {
+      subscriptions.for_each_subscriber(indexes[item], [&](Rank rank) {
+        outbox[rank].push_back(changes[item]);
+        --copy_budget;
+      });
+    }
+    changes = changes.subspan(group_size);
+  }
+  return changes;
+}
+
 }  // namespace
 
 Propagator::Propagator(const RefineContext& context, std::span<EdgeIndex> indexes,
@@ -38,17 +62,7 @@ void Propagator::deliver_messages(PendingMessages pending, const RoundPlan& plan
     index_edges();
     if (pending.all_changes) return fingerprints_.add_changes(*pending.all_changes);
   }
-  send_messages<ChildChange>(
-      std::move(pending.changes), std::move(pending.member_counts),
-      [this](std::span<const ChildChange> changes) { fingerprints_.add_changes(changes); });
-}
-
-void Propagator::send_batch_changes(Buffer<BatchChange> changes,
-                                    std::vector<Outbox<BlockMemberCount>> member_counts,
-                                    ChangeReceiver<BatchChange> receive) {
-  std::vector<Buffer<BatchChange>> pages;
-  pages.push_back(std::move(changes));
-  send_messages(std::move(pages), std::move(member_counts), receive);
+  send_messages(std::move(pending.changes), std::move(pending.member_counts));
 }
 
 /// A plain Moore round, in which each state reads the blocks of its targets. The fingerprints equal those
@@ -92,18 +106,15 @@ void Propagator::gather_changes(const ChangePages& changes) {
   }
 }
 
-template <typename StateChange>
-void Propagator::send_messages(std::vector<Buffer<StateChange>> changes,
-                               std::vector<Outbox<BlockMemberCount>> member_counts,
-                               ChangeReceiver<StateChange> receive) {
+void Propagator::send_messages(ChangePages changes, std::vector<Outbox<BlockMemberCount>> member_counts) {
   const Shard& shard = context_.shard;
   if (shard.rank_count == 1) {
-    for (const Buffer<StateChange>& page : std::exchange(changes, {})) receive(page);
+    for (const Buffer<ChildChange>& page : std::exchange(changes, {})) fingerprints_.add_changes(page);
   }
   auto page = changes.begin();
-  std::span<const StateChange> unsent_changes;  // Of `page`, if some are sent.
+  std::span<const ChildChange> unsent_changes;  // Of `page`, if some are sent.
   for (bool has_more = true; has_more;) {
-    Outbox<StateChange> change_messages(shard.rank_count);
+    Outbox<ChildChange> change_messages(shard.rank_count);
     for (std::int64_t copy_budget = context_.options.batch_record_count;
          page != changes.end() && copy_budget > 0;) {
       if (unsent_changes.empty()) unsent_changes = *page;
@@ -118,7 +129,7 @@ void Propagator::send_messages(std::vector<Buffer<StateChange>> changes,
     }
     const Summary summary{page == changes.end() && member_counts.empty() ? 0U : 1U};
     has_more = sum_summaries(exchange_mixed_records(shard, summary, change_messages, count_messages), 0) != 0;
-    receive(concatenate_messages(std::move(change_messages)));
+    fingerprints_.add_changes(concatenate_messages(std::move(change_messages)));
     for (const Buffer<BlockMemberCount>& message : count_messages)
       partition_.get_block_table().add_blocks(message);
   }

@@ -64,7 +64,7 @@ void RankPartition::append_members(const EdgeIndex& edges, const Subscriptions* 
       prefetch_next_chunk(shard_, partition, index);
       if (subscriptions != nullptr) in_degree = subscriptions->get_in_degree(index);
     }
-    BlockMembership membership{member.block, 1, get_low_bits(state) & offset_mask, member.size_class, 0, 0};
+    BlockMembership membership{member.block, 1, get_low_bits(state) & offset_mask, member.size_class, 0};
     if (in_degree >= degree_per_size) membership.set_weighted_size(1 + in_degree / degree_per_size);
     if (can_split(member.size_class)) splittable_states_.insert_state(Position(members_.size()));
     members_.push_back(membership);

@@ -57,17 +57,6 @@ class RankPartition {
   void apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
                          ChangeVisitor visit);
 
-  /// Within a round batch, replaces the block of a state by the index of its last key. Until unlink_member
-  /// has restored all blocks, only a KeyCollector may read them.
-  void link_member(Position position, std::uint32_t key_index) {
-    members_[position].block = BlockId(key_index);
-    members_[position].is_linked = 1;
-  }
-  void unlink_member(Position position, BlockId block) {
-    members_[position].block = block;
-    members_[position].is_linked = 0;
-  }
-
   /// Frees what can be rebuilt.
   void release_memory() { member_index_.release_memory(); }
 

@@ -84,15 +84,6 @@ void replay_update(StateBlock& member, const MemberUpdate& update) {
 
 void RoundLog::append_updates(std::span<const MemberUpdate> updates) {
   for (const MemberUpdate& update : updates) digest_ += mix_bits(fold_pair(update.state, update.block));
-  store_updates(updates);
-}
-
-// An update without a block marks a pivot.
-void RoundLog::append_pivots(std::span<const StateId> pivots) {
-  for (const StateId state : pivots) store_updates(std::array{MemberUpdate{state, kNoBlock, {}}});
-}
-
-void RoundLog::store_updates(std::span<const MemberUpdate> updates) {
   if (!context_.shard.profile.is_resumable) return;
   updates_.append(updates);
   if (updates_.size() >= kSectionUpdateCount) encode_updates();
@@ -241,13 +232,12 @@ void RoundLog::commit_cut(std::span<const Bytes> reports) {
   context_.sink.commit_checkpoint(cut.checkpoint);
 }
 
-Buffer<StateId> replay_log(const RefineContext& context, Partition& partition) {
+void replay_log(const RefineContext& context, Partition& partition) {
   constexpr std::uint64_t kEncodedUpdateBytes = 4;
   context.shard.report_step({"replaying the log"});
   const Shard& shard = context.shard;
   SectionReader reader(shard.store, assign_segments(context),
                        kEncodedUpdateBytes * context.options.batch_record_count);
-  Buffer<StateId> pivots;
   for (bool has_more = true; has_more;) {
     Outbox<MemberUpdate> outbox(shard.rank_count);
     Buffer<MemberUpdate> updates;
@@ -260,17 +250,11 @@ Buffer<StateId> replay_log(const RefineContext& context, Partition& partition) {
     const Delivery<MemberUpdate> delivery =
         exchange_records(shard.communicator, outbox, {.summary = {reader.has_more() ? 1U : 0U}});
     for (const Buffer<MemberUpdate>& message : delivery.messages) {
-      for (const MemberUpdate& update : message) {
-        if (update.block == kNoBlock) {
-          pivots.push_back(update.state);
-        } else {
-          replay_update(partition[shard.placement.locate_state(update.state).index], update);
-        }
-      }
+      for (const MemberUpdate& update : message)
+        replay_update(partition[shard.placement.locate_state(update.state).index], update);
     }
     has_more = sum_summaries(delivery.summaries, 0) != 0;
   }
-  return pivots;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -42,9 +42,6 @@ class RoundLog {
     if (context_.shard.rank == mix_bits(cut_count_) % context_.shard.rank_count) append_updates(updates);
   }
 
-  /// See HotStates. A state stays a pivot.
-  void append_pivots(std::span<const StateId> pivots);
-
   /// Returns what the next exchange should carry.
   Piggyback prepare_piggyback();
   /// Collective. Follows each call of prepare_piggyback.
@@ -69,7 +66,6 @@ class RoundLog {
     std::future<SegmentRef> index;     ///< On rank 0: a segment that replaces Checkpoint::log.
   };
 
-  void store_updates(std::span<const MemberUpdate> updates);
   void encode_updates();
   std::future<SegmentRef> start_write(Bytes content) const;
   bool is_early_cut_due() const;
@@ -98,7 +94,7 @@ class RoundLog {
 };
 
 /// Collective. Applies the log of `context.checkpoint` to `partition`, in which all reachable states have
-/// block 0. The order of the updates does not matter. Returns the pivots of this rank.
-Buffer<StateId> replay_log(const RefineContext& context, Partition& partition);
+/// block 0. The order of the updates does not matter.
+void replay_log(const RefineContext& context, Partition& partition);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

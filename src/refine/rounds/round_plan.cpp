@@ -46,10 +46,7 @@ bool is_tree_profitable(const RefineContext& context, const RoundTotals& totals)
 
 bool is_spreading_profitable(const RefineContext& context, const RoundTotals& totals) {
   const std::uint64_t limit = context.options.spread_key_count;
-  // After hash rounds, almost every state has a key for the root block.
-  const bool splits_by_trace =
-      context.checkpoint.progress.round == 0 && context.checkpoint.quotient.traces.pass_count > 0;
-  return splits_by_trace || totals.max_link_heavy_key_count > limit ||
+  return totals.max_link_heavy_key_count > limit ||
          totals.heavy_key_count > limit * std::max<Rank>(context.shard.rank_count / 64, 6);
 }
 

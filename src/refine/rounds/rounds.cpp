@@ -3,12 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
-#include "refine/hashing/hash_rounds.h"
 #include "refine/index/row_sample.h"
 #include "refine/jumps/jump_planner.h"
 #include "refine/rounds/exchange_round.h"
 #include "refine/rounds/propagation.h"
-#include "refine/rounds/round_batch.h"
 #include "refine/rounds/tree_round.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -16,8 +14,6 @@ namespace {
 
 /// A round with a key for every this many states is the peak of the memory usage.
 constexpr StateCount kMaxPeakKeySpacing = 6;
-
-using TraceHashes = IndexedBuffer<LocalIndex, std::uint64_t>;
 
 bool is_stable(const Checkpoint& checkpoint, StateCount reachable_count) {
   const Progress& progress = checkpoint.progress;
@@ -30,8 +26,7 @@ class Refinement {
  public:
   /// Collective.
   Refinement(const RefineContext& context, std::span<EdgeIndex> indexes,
-             std::optional<Subscriptions> subscriptions, RankPartition& partition, StateCount reachable_count,
-             TraceHashes trace_hashes, Buffer<StateId> logged_pivots)
+             std::optional<Subscriptions> subscriptions, RankPartition& partition, StateCount reachable_count)
       : context_(context),
         progress_(context.checkpoint.progress),
         indexes_(indexes),
@@ -43,9 +38,7 @@ class Refinement {
         log_(context),
         scope_{context.shard, context.options, progress_, partition, grouper_, log_},
         tree_round_(scope_),
-        jump_planner_(context),
-        trace_hashes_(std::move(trace_hashes)),
-        logged_pivots_(std::move(logged_pivots)) {
+        jump_planner_(context) {
     if (progress_.round > 0) {
       last_round_.pending.changes =
           partition_.list_changes(BlockId(context.checkpoint.get_first_block(progress_.round - 1)));
@@ -56,57 +49,27 @@ class Refinement {
       propagator_.index_edges();
   }
 
-  /// Collective. Runs one round, or a batch of them.
+  /// Collective.
   void run_round() {
     const RoundPlan plan = choose_round_plan(context_, last_round_.totals, reachable_count_);
-    const std::uint32_t max_round_count = get_max_round_count();
-    const bool tries_batch = max_round_count > 1;
-    RoundKeys keys;
-    BatchResult batch;
-    if (tries_batch) {
-      batch = run_batch(max_round_count, keys);
-    } else {
-      // 1. Propagate, and 2. fingerprint.
-      keys = progress_.round == 0 ? collect_initial_keys() : collect_keys(plan);
-    }
-    const std::uint32_t batched_round_count = narrow_cast(batch.new_block_counts.size());
-    if (batched_round_count == 0) {
-      if (keys.key_count > context_.shard.local_state_count / kMaxPeakKeySpacing) release_memory();
-      // 3. Split, and 4. number.
-      batch.last_round = split_blocks(std::move(keys), plan);
-      batch.new_block_counts = {batch.last_round.totals.new_block_count};
-    }
-    record_rounds(std::move(batch), tries_batch ? std::optional(batched_round_count) : std::nullopt);
+    // 1. Propagate, and 2. fingerprint.
+    RoundKeys keys = progress_.round == 0 ? collect_initial_keys() : collect_keys(plan);
+    if (keys.key_count > context_.shard.local_state_count / kMaxPeakKeySpacing) release_memory();
+    // 3. Split, and 4. number.
+    last_round_ = split_blocks(std::move(keys), plan);
+    record_round();
   }
 
   /// Collective.
   void flush_log() { log_.flush_rounds(); }
 
  private:
-  /// A batch ends before the next round that may jump.
-  std::uint32_t get_max_round_count() const {
-    if (!is_batch_due(context_) || jump_planner_.get_next_check_round() <= progress_.round) return 1;
-    return std::min(kMaxBatchRoundCount, jump_planner_.get_next_check_round() - progress_.round);
-  }
-
-  BatchResult run_batch(std::uint32_t max_round_count, RoundKeys& keys) {
-    if (!hot_states_) {
-      hot_states_.emplace(context_, indexes_, propagator_.index_edges(), partition_,
-                          std::exchange(logged_pivots_, {}));
-    }
-    return run_round_batch(scope_,
-                           {propagator_, *hot_states_, fingerprints_, collector_, max_round_count,
-                            is_election_due(context_.checkpoint)},
-                           std::move(last_round_.pending), keys);
-  }
-
-  /// States with label 0 and no trace stay untouched, and so form the remainder of the root block.
+  /// States with label 0 stay untouched, and so form the remainder of the root block.
   RoundKeys collect_initial_keys() {
-    const TraceHashes hashes = std::move(trace_hashes_);
     std::array<StateFingerprint, Fingerprints::kMaxBatchSize> states;
     std::size_t count = 0;
     context_.input.for_each_label(context_.shard, [&](LocalIndex index, Label label) {
-      const Uint128 sum = fingerprints_.hash_label_and_trace(label, hashes.empty() ? 0 : hashes[index]);
+      const Uint128 sum = fingerprints_.hash_label(label);
       const Position position = partition_.get_local_position(index);
       states[count] = StateFingerprint::truncate_sum(sum, position);
       if (sum != 0 && partition_.get_splittable_states().get_bitmap().test_bit(position)) ++count;
@@ -143,28 +106,17 @@ class Refinement {
     return std::move(*result);
   }
 
-  /// `batched_round_count` is set if a batch was tried.
-  void record_rounds(BatchResult rounds, std::optional<std::uint32_t> batched_round_count) {
-    last_round_ = std::move(rounds.last_round);
-    for (const StateCount new_block_count : rounds.new_block_counts) {
-      if (is_stable(context_.checkpoint, reachable_count_)) break;  // A batch notices that only at its end.
-      if (std::uint64_t{progress_.block_count} + new_block_count > reachable_count_) {
-        throw VerificationError(
-            fmt::format("corrupt computation: round {} adds {} blocks to {}, for {} reachable states",
-                        progress_.round, new_block_count, progress_.block_count, reachable_count_));
-      }
-      context_.checkpoint.block_counts.push_back(progress_.block_count += new_block_count);
-      ++progress_.round;
+  void record_round() {
+    const StateCount new_block_count = last_round_.totals.new_block_count;
+    if (std::uint64_t{progress_.block_count} + new_block_count > reachable_count_) {
+      throw VerificationError(
+          fmt::format("corrupt computation: round {} adds {} blocks to {}, for {} reachable states",
+                      progress_.round, new_block_count, progress_.block_count, reachable_count_));
     }
-    schedule_after_round(context_.checkpoint, last_round_.totals);
-    if (batched_round_count) {
-      schedule_after_batch(context_.checkpoint, *batched_round_count, rounds.totals.propagation_cost,
-                           hot_states_->get_total_count());
-    }
+    context_.checkpoint.block_counts.push_back(progress_.block_count += new_block_count);
+    ++progress_.round;
     context_.report_phase(Phase::kRounds);
-    const StateCount renumbered_size =
-        last_round_.pending.all_changes ? 0 : StateCount{last_round_.totals.renumbered_size};
-    log_.finish_rounds(std::max<std::uint64_t>(renumbered_size, rounds.totals.touched_count));
+    log_.finish_rounds(last_round_.pending.all_changes ? 0 : StateCount{last_round_.totals.renumbered_size});
   }
 
   const RefineContext& context_;
@@ -181,15 +133,11 @@ class Refinement {
   TreeRound tree_round_;
   JumpPlanner jump_planner_;
   RoundResult last_round_;
-  TraceHashes trace_hashes_;             ///< Until round 0.
-  Buffer<StateId> logged_pivots_;        ///< Until the first batch.
-  std::optional<HotStates> hot_states_;  ///< From the first batch on.
 };
 
-/// Collective. Returns the partition after the rounds of the checkpoint, and the pivots of this rank.
-std::pair<Partition, Buffer<StateId>> restore_partition(const RefineContext& context,
-                                                        const Bitmap& is_reachable,
-                                                        StateCount reachable_count) {
+/// Collective. Returns the partition after the rounds of the checkpoint.
+Partition restore_partition(const RefineContext& context, const Bitmap& is_reachable,
+                            StateCount reachable_count) {
   const SizeClass root_class =
       reachable_count < context.options.heavy_block_size ? SizeClass::kLight : SizeClass::kHeavy;
   Partition partition(context.shard.local_state_count);
@@ -198,9 +146,8 @@ std::pair<Partition, Buffer<StateId>> restore_partition(const RefineContext& con
     partition[index] = is_reachable.test_bit(index) ? StateBlock{state, kRootBlock, kNoBlock, root_class}
                                                     : StateBlock{state};
   }
-  Buffer<StateId> pivots;
-  if (context.checkpoint.progress.round > 0) pivots = replay_log(context, partition);
-  return {std::move(partition), std::move(pivots)};
+  if (context.checkpoint.progress.round > 0) replay_log(context, partition);
+  return partition;
 }
 
 /// Collective.
@@ -219,23 +166,16 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   context.report_phase(Phase::kIndex);
   const StateCount reachable_count = count_reachable_states(shard, is_reachable);
   if (is_stable(context.checkpoint, reachable_count))
-    return restore_partition(context, is_reachable, reachable_count).first;
+    return restore_partition(context, is_reachable, reachable_count);
 
   update_edge_indexes(shard, context.input, indexes);
   // The rounds of an input with random targets may never need an index, and its in-degrees differ little.
   std::optional<Subscriptions> subscriptions;
-  TraceHashes trace_hashes;
-  if (has_shared_targets(context)) {
-    subscriptions = build_subscriptions(context, indexes);
-    if (context.checkpoint.progress.round == 0 &&
-        shard.shape.state_count >= context.options.min_hashed_state_count)
-      trace_hashes = run_hash_rounds(context, indexes, *subscriptions);
-  }
-  auto [members, pivots] = restore_partition(context, is_reachable, reachable_count);
-  RankPartition partition(context, indexes, subscriptions ? &*subscriptions : nullptr, std::move(members));
+  if (has_shared_targets(context)) subscriptions = build_subscriptions(context, indexes);
+  RankPartition partition(context, indexes, subscriptions ? &*subscriptions : nullptr,
+                          restore_partition(context, is_reachable, reachable_count));
   {
-    Refinement refinement(context, indexes, std::move(subscriptions), partition, reachable_count,
-                          std::move(trace_hashes), std::move(pivots));
+    Refinement refinement(context, indexes, std::move(subscriptions), partition, reachable_count);
     context.report_phase(Phase::kRounds);
     while (!is_stable(context.checkpoint, reachable_count)) refinement.run_round();
     refinement.flush_log();
