@@ -1,0 +1,45 @@
+#include "refine/paths/doubling.h"
+
+#include "base/sort.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+void LinkSubscribers::receive_requests(const LookupPlan& plan) {
+  indexes_ = plan.make_messages([](LocalIndex index, std::uint32_t) { return index; });
+  Delivery<LocalIndex> delivery =
+      exchange_records(shard_.communicator, indexes_, {.summary = {plan.get_requested_keys().size()}});
+  indexes_ = std::move(delivery.messages);
+  total_count_ = sum_summaries(delivery.summaries, kSubscriptionCount);
+}
+
+void LinkSubscribers::receive_forwarded(Outbox<ForwardedSubscription> messages,
+                                        std::span<const Summary> summaries) {
+  for (Buffer<LocalIndex>& indexes : indexes_) indexes.clear();
+  for (Buffer<ForwardedSubscription>& message : messages) {
+    for (const auto [subscriber, index] : std::exchange(message, {})) indexes_[subscriber].push_back(index);
+  }
+  for (Buffer<LocalIndex>& indexes : indexes_) {
+    if (std::ranges::adjacent_find(indexes, std::greater_equal<>{}) != indexes.end())
+      sort_distinct_keys(indexes);
+  }
+  total_count_ = sum_summaries(summaries, kForwardedCount);
+}
+
+Summary LinkSubscribers::limit_forwarded(Outbox<ForwardedSubscription>& outbox) const {
+  constexpr std::uint64_t kMaxSkew = 4;
+  Summary summary{};
+  for (const Buffer<LocalIndex>& indexes : indexes_) summary[kSubscriptionCount] += indexes.size();
+  std::uint64_t max_size = 0;
+  for (const Buffer<ForwardedSubscription>& message : outbox) {
+    summary[kForwardedCount] += message.size();
+    max_size = std::max<std::uint64_t>(max_size, message.size());
+  }
+  const std::uint64_t limit = std::max(limits_.max_forwarded_count, kMaxSkew * total_count_ / outbox.size());
+  if (Uint128{max_size} * total_count_ > Uint128{limit} * summary[kSubscriptionCount]) {
+    summary[kIsWithheld] = 1;
+    outbox.assign(outbox.size(), {});
+  }
+  return summary;
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,0 +1,76 @@
+#include "refine/paths/forest.h"
+
+#include "refine/paths/follow_paths.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+enum class PathEnd : std::uint32_t { kUnknown, kRoot, kCycle };
+
+/// With PathEnd::kRoot, `next` is the root, and `length` the depth.
+struct AncestorLink {
+  static AncestorLink make_empty(StateId node) { return {node, 0, PathEnd::kUnknown}; }
+  bool is_final() const { return end != PathEnd::kUnknown; }
+  void append_path(const AncestorLink& suffix) { *this = {suffix.next, length + suffix.length, suffix.end}; }
+  void close_cycle() { end = PathEnd::kCycle; }
+
+  PackedId next;
+  PackedId length;
+  PathEnd end;
+};
+
+/// `minimum` is the smallest state of the path, and once that is final, of its cycle.
+struct MinimumLink {
+  static MinimumLink make_empty(StateId node) { return {node, kNoState}; }
+  bool is_final() const { return next == kNoState; }
+  void append_path(const MinimumLink& suffix) {
+    *this = {suffix.next, suffix.is_final() ? suffix.minimum : std::min(minimum, suffix.minimum)};
+  }
+  void close_cycle() { next = kNoState; }
+
+  StateId next;
+  StateId minimum;
+};
+
+AncestorLink make_link(StateId state, StateId parent) {
+  return parent == kNoState ? AncestorLink{state, 0, PathEnd::kRoot}
+                            : AncestorLink{parent, 1, PathEnd::kUnknown};
+}
+
+/// Collective. Resets each of `links` that ends in a cycle, and makes the smallest state of a cycle a root.
+void cut_cycles(const NodeLayout& layout, const PathLimits& limits, std::span<const StateId> parents,
+                Buffer<AncestorLink>& links) {
+  Buffer<MinimumLink> minimums(links.size());
+  for (LocalIndex index{}; index < links.size(); ++index)
+    minimums[index] = {links[index].end == PathEnd::kCycle ? parents[index] : kNoState,
+                       layout.get_node(index)};
+  follow_paths(layout, limits, minimums);
+  for (LocalIndex index{}; index < links.size(); ++index) {
+    const StateId state = layout.get_node(index);
+    if (links[index].end == PathEnd::kCycle)
+      links[index] = make_link(state, minimums[index].minimum == state ? kNoState : parents[index]);
+  }
+}
+
+}  // namespace
+
+Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> parents,
+                                         const PathLimits& limits) {
+  const NodeLayout layout(shard);
+  Buffer<AncestorLink> links(parents.size());
+  for (LocalIndex index{}; index < links.size(); ++index)
+    links[index] = make_link(shard.get_state(index), parents[index]);
+  follow_paths(layout, limits, links);
+  const bool has_cycle = std::ranges::find(links, PathEnd::kCycle, &AncestorLink::end) != links.end();
+  if (is_true_on_any_rank(shard.communicator, has_cycle)) {
+    cut_cycles(layout, limits, parents, links);
+    follow_paths(layout, limits, links);
+  }
+  parents = {};
+  Buffer<TreePosition> positions(links.size());
+  for (LocalIndex index{}; index < links.size(); ++index)
+    positions[index] = {links[index].next, links[index].length};
+  return positions;
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,0 +1,82 @@
+// A graph in which each *node* has at most one successor, distributed over the ranks.
+#pragma once
+
+#include "shard/shard.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+/// Summarizes the path from a node up to, but not including, the node `next`; or the whole path if
+/// `is_final`. `append_path` extends it by the link of `next`. `close_cycle` is called when `next` is the
+/// node itself, after one or more passes around a cycle, and must make the link final.
+template <typename Link>
+concept PathLink = Serializable<Link> && requires(Link link) {
+  link.next = StateId{link.next};
+  { link.is_final() } -> std::same_as<bool>;
+  link.append_path(link);
+  link.close_cycle();
+};
+
+/// Maps the ID of a node to its owner, and to its index there. Indexes ascend with the IDs.
+class NodeLayout {
+ public:
+  /// The nodes are the states of `shard`.
+  explicit NodeLayout(const Shard& shard) : shard_(shard) {}
+  /// Rank r owns the nodes from `first_nodes[r]` up to `first_nodes[r + 1]`.
+  NodeLayout(const Shard& shard, std::vector<StateId> first_nodes)
+      : shard_(shard), first_nodes_(std::move(first_nodes)) {}
+
+  const Shard& get_shard() const { return shard_; }
+
+  StateId get_node(LocalIndex index) const {
+    return first_nodes_.empty() ? shard_.get_state(index) : first_nodes_[shard_.rank] + index;
+  }
+
+  StateLocation locate_node(StateId node) const {
+    if (first_nodes_.empty()) return shard_.placement.locate_state(node);
+    Rank rank = 0;
+    for (Rank count = shard_.rank_count; count > 1; count -= count / 2)
+      rank += first_nodes_[rank + count / 2] <= node ? count / 2 : 0;
+    return {rank, LocalIndex(node - first_nodes_[rank])};
+  }
+
+  auto get_locator() const {
+    return [this](StateId node) { return locate_node(node); };
+  }
+
+ private:
+  const Shard& shard_;
+  std::vector<StateId> first_nodes_;
+};
+
+/// Bound the memory and the messages of a rank. They may differ between ranks, and change no result.
+struct PathLimits {
+  /// `batch_record_count` is that of RefineOptions.
+  static PathLimits choose_limits(const Shard& shard, std::size_t batch_record_count = UINT32_MAX) {
+    constexpr std::uint64_t kResidentBytesPerState = 52;
+    constexpr std::uint64_t kBytesPerLookup = 80;
+    constexpr std::size_t kMinCount = 1U << 14;
+    const std::size_t min_count = shard.local_state_count / 8 + kMinCount;
+    const std::size_t spare_count =
+        shard.memory.get_spare_bytes(kResidentBytesPerState * shard.local_state_count) / kBytesPerLookup;
+    return {std::min(std::max(spare_count, min_count), batch_record_count),
+            std::min(min_count, batch_record_count)};
+  }
+
+  /// Returns the least multiple of `max_doubled_count` that is not below `node_count`.
+  std::uint64_t compute_load(std::size_t node_count) const {
+    return (node_count + max_doubled_count - 1) / max_doubled_count;
+  }
+
+  std::size_t slice_size;         ///< The lookups in one exchange.
+  std::size_t max_doubled_count;  ///< The nodes in double_links.
+  /// No rank gets more forwarded subscriptions in a step of double_links than this, or 4 times the mean.
+  std::uint64_t max_forwarded_count = 1U << 20;
+};
+
+inline std::uint64_t find_max_summary(std::span<const Summary> summaries, std::size_t index) {
+  std::uint64_t maximum = 0;
+  for (const Summary& summary : summaries) maximum = std::max(maximum, summary[index]);
+  return maximum;
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,0 +1,40 @@
+#include "refine/paths/target_nodes.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+static_assert(kMaxRankCount <= UINT16_MAX);
+
+TargetNodes::TargetNodes(const Shard& shard, const PathLimits& limits, TargetRequests requests,
+                         std::size_t lane_size, std::uint32_t lane_count)
+    : shard_(shard),
+      lane_size_(lane_size),
+      owners_(std::move(requests.owners)),
+      received_nodes_(shard.rank_count) {
+  enum Counter { kNodeCount, kLoad };
+  Outbox<TargetRequests::Target> messages = exchange_records(shard.communicator, requests.messages).messages;
+  Bitmap is_node(lane_count * lane_size);
+  for (const Buffer<TargetRequests::Target>& message : messages) {
+    for (const auto [lane, index] : message) is_node.set_bit(lane * lane_size + index);
+  }
+  nodes_ = RankedBitmap(std::move(is_node), lane_count * lane_size);
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+    received_nodes_[rank].reserve(messages[rank].size());
+    for (const auto [lane, index] : std::exchange(messages[rank], {}))
+      received_nodes_[rank].push_back(LocalIndex(nodes_.get_rank(lane * lane_size + index)));
+  }
+
+  Outbox<LocalIndex> outbox = received_nodes_;
+  Delivery<LocalIndex> delivery = exchange_records(
+      shard.communicator, outbox, {.summary = {get_node_count(), limits.compute_load(get_node_count())}});
+  load_ = find_max_summary(delivery.summaries, kLoad);
+  std::vector<StateId> first_nodes{0};
+  for (const Summary& summary : delivery.summaries)
+    first_nodes.push_back(to_id(first_nodes.back() + summary[kNodeCount]));
+  const Buffer<LocalIndex> indexes = merge_replies(std::exchange(delivery.messages, {}));
+  requested_nodes_.resize(indexes.size());
+  for (std::size_t request = 0; request < indexes.size(); ++request)
+    requested_nodes_[request] = first_nodes[owners_[request]] + indexes[request];
+  layout_.emplace(shard, std::move(first_nodes));
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
