@@ -289,6 +289,10 @@ paths:
       - {$ref: "#/components/parameters/JobId"}
       - {name: first_state, in: query, required: true, schema: *stateNumber}
       - {name: end_state, in: query, required: true, schema: *stateNumber}
+      - name: piece_version
+        in: query
+        schema: {type: integer, default: 1}
+        description: The latest version of pieces that the client reads. The node converts later ones.
     get:
       operationId: read_rows
       description: Reads rows of a complete job's minimal automaton.
@@ -370,6 +374,7 @@ components:
         revision: {const: 0, deprecated: true, description: Clients of 0.4.0 require it.}
         is_outdated: {const: false, deprecated: true, description: Clients of 0.4.0 require it.}
         has_unknown_symbols: {type: boolean, description: The job has neither names nor `records_symbol_names`.}
+        piece_version: {type: integer, description: The latest version of pieces that the node reads; 1 if absent.}
         conflict: {type: string, description: "Why that part is refused, or empty."}
     Receipt:
       type: object

@@ -138,7 +138,8 @@ class JobService {
   /// Returns adjacent pieces of a complete job's result, from the one that contains `first_state`, until
   /// `end_state` is covered or they have a few MiB. Requires `first_state` < `end_state` <= the item count.
   virtual std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                               StateNumber first_state, StateNumber end_state) = 0;
+                                               StateNumber first_state, StateNumber end_state,
+                                               PieceVersion version) = 0;
 
   /// Returns {coordinator (or null), nodes [{id, healthy, host, zone, ...}]}. Works without a quorum.
   virtual nlohmann::json get_cluster_status() = 0;

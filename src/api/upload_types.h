@@ -17,6 +17,7 @@
 
 #include "api/job_id.h"
 #include "automaton/digest_formula.h"
+#include "automaton/piece_form.h"
 #include "automaton/row_hash.h"
 
 namespace dfamin {
@@ -57,6 +58,7 @@ struct PartCheckResult {
   std::vector<bool> is_stored;   ///< As in UploadSession, for each part before the first contradicting one.
   std::string conflict;          ///< Why that part is refused, or empty.
   bool has_unknown_symbols = false;  ///< It has none, but a release before 0.4.0 uploaded its input.
+  PieceVersion piece_version = PieceVersion::kCurrent;  ///< The latest that the node reads.
 };
 
 /// The names of a job's symbols. Both fields are opaque to the nodes, and empty if the job has no names.
@@ -124,7 +126,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, diges
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
-                                   conflict, has_unknown_symbols)
+                                   conflict, has_unknown_symbols, piece_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSymbols, hash, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts, hash, members)

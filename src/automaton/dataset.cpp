@@ -132,8 +132,11 @@ void SegmentBuilder::add_piece(StateNumber first_state, StateNumber row_count, B
   payload_.append(encoded);
 }
 
-bool SegmentBuilder::is_full() const {
-  return get_directory_size(extent_) + payload_.size() >= kFullSegmentBytes;
+bool SegmentBuilder::is_full(std::size_t next_piece_bytes) const {
+  const std::size_t next_size =
+      get_directory_size(extent_.piece_count + 1, IdWidth::k64) + payload_.size() + next_piece_bytes;
+  return get_directory_size(extent_) + payload_.size() >= kFullSegmentBytes ||
+         (extent_.piece_count > 0 && next_size > kMaxSegmentBytes);
 }
 
 Bytes SegmentBuilder::take_segment() {
@@ -158,7 +161,7 @@ Bytes encode_piece_segment(StateRange range, const PieceWriter& write_piece) {
 }
 
 void DatasetWriter::add_piece(StateNumber first_state, StateNumber row_count, ByteSpan encoded) {
-  if (first_state < builder_.get_extent().end_state) flush_segment();
+  if (first_state < builder_.get_extent().end_state || builder_.is_full(encoded.size())) flush_segment();
   builder_.add_piece(first_state, row_count, encoded);
   if (builder_.is_full()) flush_segment();
 }

@@ -72,8 +72,8 @@ class SegmentBuilder {
   /// Describes the added pieces. `segment` is not set.
   const DatasetSegment& get_extent() const { return extent_; }
 
-  /// Whether the pieces have 4 MiB. A segment that is taken then is at most kMaxSegmentBytes long.
-  bool is_full() const;
+  /// Whether the pieces have 4 MiB, or another of `next_piece_bytes` would exceed kMaxSegmentBytes.
+  bool is_full(std::size_t next_piece_bytes = 0) const;
 
   /// Returns the segment and starts an empty one.
   Bytes take_segment();

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "automaton/piece_form.h"
 #include "automaton/types.h"
 #include "base/input_file.h"
 
@@ -41,6 +42,7 @@ struct ReadOptions {
   std::size_t partition_memory_bytes = std::size_t{512} << 20;
   /// read_compressed_pieces sorts rows in about this much memory.
   std::size_t sort_memory_bytes = std::size_t{768} << 20;
+  PieceVersion piece_version = PieceVersion::kCurrent;  ///< Of read_input_segments.
 };
 
 /// Returns the format that the extension of `path` stands for: .dfa, .edges, .dfa.zst or .edges.zst.

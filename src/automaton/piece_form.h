@@ -8,6 +8,10 @@ namespace dfamin {
 /// others. No release has written form 3.
 enum class PieceForm : std::uint8_t { kPlain = 1, kCompressed = 2, kPermuted = 4, kHighWords = 5 };
 
+/// The pieces of rows that a client or a node can read. Releases before 0.5.0 need kLegacy, whose pieces are
+/// no larger than get_legacy_chunk_bits allows.
+enum class PieceVersion : std::uint8_t { kLegacy = 1, kCurrent = 2 };
+
 inline bool is_permuted_piece(ByteSpan encoded) {
   return ByteReader(encoded).read_value<PieceForm>() == PieceForm::kPermuted;
 }

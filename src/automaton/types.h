@@ -64,14 +64,24 @@ constexpr std::size_t get_table_row_size(std::uint32_t symbol_count, IdWidth wid
   return sizeof(Label) + symbol_count * get_id_bytes(width);
 }
 
-inline constexpr unsigned kMaxChunkBits = 12;
+inline constexpr unsigned kMaxChunkBits = 15;
 
-/// A chunk is an aligned range of 2^chunk_bits states: the unit of placement and of compression. It has
-/// 4,096 states, or fewer if that would leave under 64 chunks or exceed 2^20 transitions.
+/// Returns the most bits, up to `max_bits`, that leave 2^`count_bits` chunks of at most 2^`transition_bits`
+/// transitions. Returns at least 1.
+constexpr unsigned fit_chunk_bits(const Shape& shape, int max_bits, int count_bits, int transition_bits) {
+  const int state_limit = static_cast<int>(std::bit_width(shape.state_count)) - 1 - count_bits;
+  const int transition_limit = transition_bits - static_cast<int>(std::bit_width(shape.symbol_count - 1));
+  return std::clamp(std::min(state_limit, transition_limit), 1, max_bits);
+}
+
+/// The chunks of releases before 0.5.0. Each is within a chunk of get_chunk_bits.
+constexpr unsigned get_legacy_chunk_bits(const Shape& shape) { return fit_chunk_bits(shape, 12, 6, 20); }
+
+/// A chunk is an aligned range of 2^chunk_bits states: the unit of placement and of compression. It has up to
+/// 4,096 states if that leaves 64 chunks, and up to 32,768 if that leaves 512. It has at most 2^21
+/// transitions.
 constexpr unsigned get_chunk_bits(const Shape& shape) {
-  const int state_limit = static_cast<int>(std::bit_width(shape.state_count)) - 7;
-  const int transition_limit = 20 - static_cast<int>(std::bit_width(shape.symbol_count - 1));
-  return std::clamp(std::min(state_limit, transition_limit), 1, int{kMaxChunkBits});
+  return std::max(get_legacy_chunk_bits(shape), fit_chunk_bits(shape, kMaxChunkBits, 9, 21));
 }
 
 /// The uncompressed rows of consecutive states.

@@ -54,8 +54,11 @@ void ApiClient::create_job(const std::string& name, JobId job_id) {
 }
 
 PartCheckResult ApiClient::check_parts(const std::string& name, JobId job_id, const PartCheck& check) {
-  return request_json(*transport_, {"POST", make_job_target(name, "/checks?job_id={}", job_id),
-                                    view_as_bytes(add_legacy_fields(check).dump())});
+  json result = request_json(*transport_, {"POST", make_job_target(name, "/checks?job_id={}", job_id),
+                                           view_as_bytes(add_legacy_fields(check).dump())});
+  result["piece_version"] =
+      std::min(result.value("piece_version", PieceVersion::kLegacy), PieceVersion::kCurrent);
+  return result;
 }
 
 UploadSession ApiClient::begin_upload(const std::string& name, const PartRange& part,
@@ -157,8 +160,9 @@ void ApiClient::delete_fragments(JobId job_id) {
 std::vector<ResultPiece> ApiClient::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                                 StateNumber first_state, StateNumber end_state) {
   const std::string target =
-      make_job_target(name, "/{}?job_id={}&first_state={}&end_state={}",
-                      dataset == ResultDataset::kRows ? "rows" : "state-map", job_id, first_state, end_state);
+      make_job_target(name, "/{}?job_id={}&first_state={}&end_state={}&piece_version={}",
+                      dataset == ResultDataset::kRows ? "rows" : "state-map", job_id, first_state, end_state,
+                      static_cast<unsigned>(PieceVersion::kCurrent));
   return decode_result_pieces(transport_->send_request({.method = "GET", .target = target, .is_bulk = true}));
 }
 

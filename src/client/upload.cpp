@@ -27,18 +27,19 @@ SegmentReceipt make_tokenless_receipt(const ValidSegment& segment) {
 class Uploader {
  public:
   Uploader(ApiClient& client, const std::string& name, UploadCheck& check, const UploadOptions& options,
-           const TransferObserver& observe)
+           PieceVersion piece_version, const TransferObserver& observe)
       : client_(client),
         name_(name),
         check_(check),
         options_(options),
+        piece_version_(piece_version),
         observe_(observe),
         requests_(client, kUploadConnectionCount,
                   [this](StoredSegment segment) { add_receipt(std::move(segment)); }) {}
 
   void upload_part(const Part& part, unsigned thread_count) {
     const PartRange range = get_part_range(part);
-    ReadOptions options{thread_count};
+    ReadOptions options{.thread_count = thread_count, .piece_version = piece_version_};
     options.sort_memory_bytes = std::min(options.sort_memory_bytes, sort_memory_limit_);
     get_row_operations(part.shape).read_input_segments(part, options, [&](InputSegment segment) {
       if (!parts_.empty() && segment.summary.range == part.range &&
@@ -176,6 +177,7 @@ class Uploader {
   const std::string& name_;
   UploadCheck& check_;
   const UploadOptions& options_;
+  PieceVersion piece_version_;
   const TransferObserver& observe_;
   /// The rest of the memory is for a node on the same machine.
   const std::size_t sort_memory_limit_ = get_available_memory_bytes() / 4;
@@ -226,12 +228,12 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span
                            const UploadOptions& options, const TransferObserver& observe) {
   UploadCheck check(client, name, parts);
   // A check with parts always has an ID, so that a delayed copy cannot mark a later job.
-  const JobId job_id =
-      options.expected.job_id != 0 ? options.expected.job_id : client.check_parts(name, 0, {}).job_id;
-  if (job_id != 0) {
-    options.observe_job_id(job_id);
-    check.check_job(job_id);
-    const PartCheckResult& job = check.get_result();
+  PartCheckResult job{options.expected.job_id};
+  if (job.job_id == 0) job = client.check_parts(name, 0, {});
+  if (job.job_id != 0) {
+    options.observe_job_id(job.job_id);
+    check.check_job(job.job_id);
+    job = check.get_result();
     if (job.has_unknown_symbols && (job.is_sealed || job.part_count > 0)) options.check_unknown_symbols();
   }
   std::vector<PartRange> new_runs;
@@ -240,7 +242,7 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span
   }
   validate_part_count(name, check.get_result().part_count + new_runs.size());
   for (;;) {
-    Uploader uploader(client, name, check, options, observe);
+    Uploader uploader(client, name, check, options, job.piece_version, observe);
     try {
       for (const Part& part : parts) uploader.upload_part(part, options.thread_count);
       return uploader.finish_upload(covers_all_states(parts));

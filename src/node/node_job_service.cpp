@@ -192,11 +192,12 @@ class NodeJobService : public JobService {
   }
 
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                       StateNumber first_state, StateNumber end_state) override {
+                                       StateNumber first_state, StateNumber end_state,
+                                       PieceVersion version) override {
     require_peers();
     // A read of such data would fail only after its timeout, and clients would repeat it.
     reject_unreadable_job(name, job_id, Readability::kUnreachable);
-    return results_.read_result(name, job_id, dataset, first_state, end_state);
+    return results_.read_result(name, job_id, dataset, first_state, end_state, version);
   }
 
   nlohmann::json get_cluster_status() override { return describe_cluster(node_, status_poller_); }

@@ -166,9 +166,10 @@ class PublishedJobService : public JobService {
   }
 
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                       StateNumber first_state, StateNumber end_state) override {
+                                       StateNumber first_state, StateNumber end_state,
+                                       PieceVersion version) override {
     return transfer_segment(
-        name, [&] { return service_->read_result(name, job_id, dataset, first_state, end_state); });
+        name, [&] { return service_->read_result(name, job_id, dataset, first_state, end_state, version); });
   }
 
   json get_cluster_status() override {

@@ -10,7 +10,14 @@ namespace dfamin {
 using WideRowVisitor =
     std::function<void(StateNumber first_state, const BasicDenseRows<std::uint64_t>& rows)>;
 
-/// The functions of these names in rows/input_segments.h, rows/part_pieces.h and rows/part_writer.h.
+struct LegacyPiece {
+  StateRange range;
+  Bytes encoded;
+  std::uint64_t digest = 0;
+  std::uint64_t checksum = 0;
+};
+
+/// The functions of these names in input_segments.h, part_pieces.h, part_writer.h and legacy_pieces.h.
 struct RowOperations {
   void (*read_input_segments)(const Part&, const ReadOptions&, const std::function<void(InputSegment)>&);
   StoredInput (*store_parts)(SegmentStore&, std::span<const Part>, const ReadOptions&);
@@ -23,6 +30,8 @@ struct RowOperations {
   std::unique_ptr<PartSink> (*create_part_writer)(const std::string& path, const Shape&, StateRange,
                                                   unsigned thread_count, std::unique_ptr<AtomicFile>,
                                                   DigestFormula);
+  void (*convert_to_legacy_pieces)(const Shape&, const Piece&, DigestFormula,
+                                   const std::function<void(LegacyPiece)>&);
 };
 
 template <IdWidth>

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/ordered_pipeline.h"
+#include "rows/legacy_pieces.h"
 #include "rows/piece_sorter.h"
 #include "rows/row_codec.h"
 #include "rows/row_dataset.h"
@@ -45,10 +46,21 @@ void read_input_segments(const Part& part, const ReadOptions& options,
   SegmentBuilder builder;
   SegmentSummary summary;
   const auto flush_segment = [&] { consume({std::exchange(summary, {}), builder.take_segment()}); };
-  read_compressed_pieces(part, options, [&](const InputPiece& piece) {
-    if (builder.is_full()) flush_segment();
+  const auto add_piece = [&](const InputPiece& piece) {
+    if (builder.is_full(piece.encoded.size())) flush_segment();
     builder.add_piece(piece.range.first_state, piece.range.row_count, piece.encoded);
     add_to_summary(summary, piece, piece.encoded);
+  };
+  read_compressed_pieces(part, options, [&](InputPiece piece) {
+    if (options.piece_version == PieceVersion::kCurrent) return add_piece(piece);
+    const Piece source{piece.range.first_state, piece.range.row_count, {.bytes = piece.encoded}};
+    convert_to_legacy_pieces(part.shape, source, DigestFormula::kCurrent, [&](LegacyPiece legacy) {
+      // The checksums add up to that of the file's records, so the receiver detects an error of the
+      // conversion.
+      if (legacy.range.get_end_state() == piece.range.get_end_state()) legacy.checksum = piece.checksum;
+      piece.checksum -= legacy.checksum;
+      add_piece({.range = legacy.range, .checksum = legacy.checksum, .encoded = std::move(legacy.encoded)});
+    });
   });
   if (summary.piece_count > 0) flush_segment();
 }

@@ -40,7 +40,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE {
 namespace {
 
 constexpr unsigned kMaxProbeCount = 16;
-constexpr unsigned kTargetSlotBits = 15;
+constexpr unsigned kTargetSlotBits = 17;
 constexpr unsigned kSetSlotBits = 13;
 /// After this many consecutive literal rows, only one row in this many is examined.
 constexpr std::uint32_t kLiteralRunLength = 16;

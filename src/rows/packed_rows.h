@@ -15,7 +15,7 @@ struct SymbolSet {
   std::uint64_t first_symbol = 0;
 };
 
-/// Up to 4,096 rows. Row i is a copy of row `references[i]` with patches applied; a patch sets the target of
+/// Up to 32,768 rows. Row i is a copy of row `references[i]` with patches applied; a patch sets the target of
 /// a set of symbols. `references[i] <= i`, and a row that refers to itself is defined by its patches alone.
 /// The patches of a row are disjoint and not empty. So every patch target is a target of its row, and the
 /// first row that has some target has it in a patch: work on targets needs to visit only the patches.

@@ -201,9 +201,13 @@ HttpResponse delete_fragments(JobService& service, RouteRequest& request) {
 
 template <ResultDataset kDataset>
 HttpResponse read_result(JobService& service, RouteRequest& request) {
+  constexpr auto kLegacyVersion = static_cast<std::uint32_t>(PieceVersion::kLegacy);
+  const bool is_legacy =
+      parse_parameter<std::uint32_t>(request, "piece_version", kLegacyVersion) <= kLegacyVersion;
   const std::vector<ResultPiece> pieces = service.read_result(
       request.job_name, parse_job_id(request), kDataset, parse_parameter<StateNumber>(request, "first_state"),
-      parse_parameter<StateNumber>(request, "end_state"));
+      parse_parameter<StateNumber>(request, "end_state"),
+      is_legacy ? PieceVersion::kLegacy : PieceVersion::kCurrent);
   return {.content_type = "application/octet-stream", .body = encode_result_pieces(pieces)};
 }
 

@@ -19,14 +19,17 @@ std::vector<Rank> list_ranks(Rank rank_count) {
 
 /// Consecutive chunks share targets, so assigning them in runs halves the traffic. Longer runs gain little
 /// more, and fewer cycles would unbalance the rounds. See journal/scaling.md.
-constexpr std::uint64_t kChunksPerRun = 8;
+constexpr unsigned kMaxChunksPerRunBits = 3;
+constexpr unsigned kMaxStatesPerRunBits = kMaxChunkBits;
 constexpr std::uint64_t kMinCycleCount = 40;
 
 /// Returns the shard of each run.
-std::vector<Rank> assign_runs(std::uint64_t chunk_count, std::span<const MemoryShare> shares) {
+std::vector<Rank> assign_runs(std::uint64_t chunk_count, unsigned chunk_bits,
+                              std::span<const MemoryShare> shares) {
   const std::uint64_t total_share = std::accumulate(shares.begin(), shares.end(), std::uint64_t{0});
+  const unsigned run_bits = std::min(kMaxChunksPerRunBits, kMaxStatesPerRunBits - chunk_bits);
   const std::uint64_t cycle_count =
-      std::max(chunk_count * kFullShare / (kChunksPerRun * total_share), kMinCycleCount);
+      std::max(chunk_count * kFullShare / (total_share << run_bits), kMinCycleCount);
   std::vector<Rank> run_shards;
   for (std::uint64_t cycle = 0; cycle < cycle_count && run_shards.size() < chunk_count; ++cycle) {
     // Each cycle starts at another shard, so that a periodic input does not send its hot chunks to one rank.
@@ -67,7 +70,7 @@ Placement::Placement(const Shape& shape, std::span<const Rank> shard_ranks,
   std::vector<std::uint32_t> chunk_counts(rank_count);
   chunk_locations_.resize(((shape.state_count - 1) >> chunk_bits_) + 1);
   const std::uint64_t chunk_count = chunk_locations_.size();
-  const std::vector<Rank> run_shards = assign_runs(chunk_count, shard_shares);
+  const std::vector<Rank> run_shards = assign_runs(chunk_count, chunk_bits_, shard_shares);
   for (std::uint64_t chunk = 0; chunk < chunk_count; ++chunk) {
     const std::uint64_t run = chunk * run_shards.size() / chunk_count;
     Rank rank = shard_ranks[run_shards[run]];

@@ -37,7 +37,7 @@ class MockJobService : public JobService {
   MOCK_METHOD(void, delete_fragments, (JobId), (override));
   MOCK_METHOD(void, delete_job, (const std::string&, JobId), (override));
   MOCK_METHOD(std::vector<ResultPiece>, read_result,
-              (const std::string&, JobId, ResultDataset, StateNumber, StateNumber), (override));
+              (const std::string&, JobId, ResultDataset, StateNumber, StateNumber, PieceVersion), (override));
   MOCK_METHOD(nlohmann::json, get_cluster_status, (), (override));
   MOCK_METHOD(std::vector<MetricSample>, collect_metrics, (), (override));
   MOCK_METHOD(bool, is_coordinator, (), (const, override));

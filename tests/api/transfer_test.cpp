@@ -61,11 +61,12 @@ class TransferTest : public testing::Test {
       std::ranges::transform(parse_segment({nullptr, segment.content}), std::back_inserter(pieces),
                              attach_digest);
     }
-    ON_CALL(service, read_result).WillByDefault([&](Unused, Unused, Unused, StateNumber first_state, Unused) {
-      return std::vector{*std::ranges::find_if(pieces, [&](const ResultPiece& piece) {
-        return piece.first_state + piece.row_count > first_state;
-      })};
-    });
+    ON_CALL(service, read_result)
+        .WillByDefault([&](Unused, Unused, Unused, StateNumber first_state, Unused, Unused) {
+          return std::vector{*std::ranges::find_if(pieces, [&](const ResultPiece& piece) {
+            return piece.first_state + piece.row_count > first_state;
+          })};
+        });
   }
 
   void run_download(const std::string& part_selector = "0/1") {
@@ -145,7 +146,8 @@ TEST_F(TransferTest, DownloadOfWrongStateMapLeavesNoFile) {
   const Bytes encoded = encode_records(std::as_bytes(std::span(state_map)), 1);
   const Piece entries{0, 3, {nullptr, encoded}};
   ResultPiece piece{entries, digest_state_map(0, Buffer<StateId>{0, 1, 1})};
-  ON_CALL(service, read_result(testing::_, testing::_, ResultDataset::kStateMap, testing::_, testing::_))
+  ON_CALL(service,
+          read_result(testing::_, testing::_, ResultDataset::kStateMap, testing::_, testing::_, testing::_))
       .WillByDefault([&] { return std::vector{piece}; });
   result.input_state_count = state_map.size();
   state_map_path = directory.get_path() / "output.map";

@@ -6,6 +6,7 @@
 #include "engine/result_index.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
+#include "rows/dispatch.h"
 
 namespace dfamin {
 namespace {
@@ -13,6 +14,34 @@ namespace {
 constexpr std::size_t kMaxCacheEntries = 4;
 constexpr std::uint64_t kResponseBytes = 4 << 20;
 constexpr std::size_t kMaxResponsePieces = 4096;
+
+/// Returns the legacy pieces of `pieces` from the one that contains `first_state`, up to `end_state` or the
+/// size of a response.
+std::vector<ResultPiece> convert_response(const Shape& shape, DigestFormula formula,
+                                          std::span<const ResultPiece> pieces, StateNumber first_state,
+                                          StateNumber end_state) {
+  std::vector<ResultPiece> converted;
+  std::uint64_t byte_count = 0;
+  for (const ResultPiece& piece : pieces) {
+    if (byte_count >= kResponseBytes) break;
+    std::uint64_t digest = 0;
+    get_row_operations(shape).convert_to_legacy_pieces(shape, piece, formula, [&](LegacyPiece legacy) {
+      const StateRange range = legacy.range;
+      digest += legacy.digest;
+      if (range.get_end_state() <= first_state || range.first_state >= end_state ||
+          byte_count >= kResponseBytes)
+        return;
+      byte_count += legacy.encoded.size();
+      converted.push_back(
+          {{range.first_state, range.row_count, share_bytes(std::move(legacy.encoded))}, legacy.digest});
+    });
+    if (digest != piece.digest) {
+      throw CorruptDataError(fmt::format("piece at state {} has the digest {:016x}, expected {:016x}",
+                                         piece.first_state, digest, piece.digest));
+    }
+  }
+  return converted;
+}
 
 }  // namespace
 
@@ -92,7 +121,7 @@ Job ResultReader::read_complete_job(const std::string& name, JobId job_id) {
 
 std::vector<ResultPiece> ResultReader::read_result(const std::string& name, JobId job_id,
                                                    ResultDataset dataset, StateNumber first_state,
-                                                   StateNumber end_state) {
+                                                   StateNumber end_state, PieceVersion version) {
   const Job job = read_complete_job(name, job_id);
   const Shape& shape =
       dataset == ResultDataset::kRows ? job.record.minimal_shape : job.record.specification.shape;
@@ -111,7 +140,8 @@ std::vector<ResultPiece> ResultReader::read_result(const std::string& name, JobI
     const auto& [location, digest] = entries[pieces.size()];
     pieces.push_back({{location.first_state, location.row_count, std::move(encoded)}, digest});
   }
-  return pieces;
+  if (dataset != ResultDataset::kRows || version != PieceVersion::kLegacy) return pieces;
+  return convert_response(shape, job.record.digest_formula, pieces, first_state, end_state);
 }
 
 std::shared_ptr<ResultReader::PieceIndex> ResultReader::open_index(const Job& job, ResultDataset dataset) {

@@ -16,7 +16,7 @@ class ResultReader {
 
   /// JobService has the contract.
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                       StateNumber first_state, StateNumber end_state);
+                                       StateNumber first_state, StateNumber end_state, PieceVersion version);
 
  private:
   class PieceIndex;

@@ -8,7 +8,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// What a round reads of each touched state, in 4 bytes beside its block.
 struct BlockMembership {
-  static constexpr unsigned kSizeMantissaBits = 12;
+  static constexpr unsigned kSizeMantissaBits = 9;
 
   /// See numbering.h.
   StateCount get_weighted_size() const { return StateId{size_mantissa} << size_exponent; }
