@@ -2,6 +2,8 @@
 
 #include <concepts>
 
+#include "base/sparse_codec.h"
+#include "refine/sweep/chunked_list.h"
 #include "refine/sweep/delta_rows.h"
 #include "shard/shard.h"
 
@@ -15,25 +17,116 @@ using MessageExchange = absl::FunctionRef<void(Outbox<std::byte>& messages)>;
 /// Shard::local_state_count on. Both ends know their order, so a message has no addresses.
 ///
 /// The operations take an array with an element for each slot. Zeros are not sent, and small values cost
-/// least. An operation takes one exchange, or more if memory is short or a few ranks own most ghosts. It
-/// calls `exchange_messages` exactly once.
+/// least. An operation takes one exchange, or more if memory is short. It calls `exchange_messages` exactly
+/// once.
 class Ghosts {
  public:
-  Slot get_slot_count() const;
-  StateId get_state(Slot slot) const;
+  /// Collective: one exchange. `states` is the result of SlotTable::assign_slots.
+  Ghosts(const Shard& shard, ChunkedList<StateId> states);
+
+  Slot get_slot_count() const { return shard_.local_state_count + states_.get_size(); }
+
+  StateId get_state(Slot slot) const {
+    if (slot < shard_.local_state_count) return shard_.get_state(LocalIndex(slot));
+    const std::uint32_t ghost = slot - shard_.local_state_count;
+    const auto* run = &states_.get_runs()[sampled_runs_[ghost / kGhostsPerSample]];
+    while (run->end <= ghost) ++run;
+    return run->base + states_.get_offsets()[ghost];
+  }
+
+  std::uint64_t get_memory_bytes() const;
 
   /// Collective. Sets the element of each ghost to that of its state at the owner.
   template <std::unsigned_integral Value>
-  void push_values(std::span<Value> values, MessageExchange exchange_messages) const;
+  void push_values(std::span<Value> values, MessageExchange exchange_messages) const {
+    std::ranges::fill(values.subspan(shard_.local_state_count), 0);
+    const auto encode_message = [&](Rank rank, Slice slice, SparseEncoder& encoder) {
+      const ChunkedList<std::uint32_t>& list = subscriptions_[rank];
+      const std::uint16_t* offsets = list.get_offsets().data();
+      list.for_each_run(slice.get_first(list.get_size()), slice.get_end(list.get_size()),
+                        [&](std::uint32_t base, std::uint32_t first, std::uint32_t end) {
+                          const Value* chunk_values = &values[base];
+                          encoder.add_values(first, end, [=](std::size_t position) {
+                            return chunk_values[offsets[position]];
+                          });
+                        });
+    };
+    const auto apply_message = [&](Rank rank, ByteSpan message) {
+      Value* ghost_values = values.data() + first_slots_[rank];
+      SparseDecoder(message, get_ghost_count(rank))
+          .for_each_value([=](std::uint32_t position, std::uint64_t value) {
+            ghost_values[position] = static_cast<Value>(value);
+          });
+    };
+    exchange_slices(sizeof(Value), encode_message, exchange_messages, apply_message);
+  }
+
   /// Returns the `summary` of every rank.
   template <std::unsigned_integral Value>
-  std::vector<Summary> push_values(std::span<Value> values, const Summary& summary = {}) const;
+  std::vector<Summary> push_values(std::span<Value> values, const Summary& summary = {}) const {
+    std::vector<Summary> summaries;
+    push_values(values,
+                [&](Outbox<std::byte>& messages) { summaries = exchange_with_summary(messages, summary); });
+    return summaries;
+  }
 
   /// Collective. Folds the element of each ghost into that of its state at the owner. `combine(left, right)`
   /// must be commutative and associative, with 0 as its identity. Returns the `summary` of every rank.
   template <std::unsigned_integral Value, typename Combine>
   std::vector<Summary> reduce_values(std::span<Value> values, Combine combine,
-                                     const Summary& summary = {}) const;
+                                     const Summary& summary = {}) const {
+    const auto encode_message = [&](Rank rank, Slice slice, SparseEncoder& encoder) {
+      const Value* ghost_values = values.data() + first_slots_[rank];
+      encoder.add_values(slice.get_first(get_ghost_count(rank)), slice.get_end(get_ghost_count(rank)),
+                         [=](std::size_t position) { return ghost_values[position]; });
+    };
+    const auto apply_message = [&](Rank rank, ByteSpan message) {
+      const ChunkedList<std::uint32_t>& list = subscriptions_[rank];
+      const auto* run = list.get_runs().data();
+      SparseDecoder(message, list.get_size())
+          .for_each_value([&](std::uint32_t position, std::uint64_t value) {
+            while (run->end <= position) ++run;
+            Value& total = values[run->base + list.get_offsets()[position]];
+            total = static_cast<Value>(combine(total, static_cast<Value>(value)));
+          });
+    };
+    std::vector<Summary> summaries;
+    exchange_slices(
+        sizeof(Value), encode_message,
+        [&](Outbox<std::byte>& messages) { summaries = exchange_with_summary(messages, summary); },
+        apply_message);
+    return summaries;
+  }
+
+ private:
+  static constexpr std::uint32_t kGhostsPerSample = 32;
+
+  /// One of `count` equal parts of the list of each pair of ranks.
+  struct Slice {
+    std::uint32_t get_first(std::uint64_t size) const { return narrow_cast(size * index / count); }
+    std::uint32_t get_end(std::uint64_t size) const { return narrow_cast(size * (index + 1) / count); }
+
+    std::uint64_t index;
+    std::uint64_t count;
+  };
+
+  std::uint32_t get_ghost_count(Rank owner) const { return first_slots_[owner + 1] - first_slots_[owner]; }
+  Outbox<std::byte> encode_requests();
+  void add_subscriptions(Rank subscriber, ByteSpan request);
+  std::vector<Summary> exchange_with_summary(Outbox<std::byte>& messages, const Summary& summary) const;
+  void exchange_slices(std::size_t value_size,
+                       absl::FunctionRef<void(Rank, Slice, SparseEncoder&)> encode_message,
+                       MessageExchange exchange_first_slice,
+                       absl::FunctionRef<void(Rank, ByteSpan)> apply_message) const;
+
+  const Shard& shard_;
+  ChunkedList<StateId> states_;
+  Buffer<std::uint32_t> sampled_runs_;  ///< The run of every kGhostsPerSample-th ghost.
+  Buffer<Slot> first_slots_;            ///< By owner, and then the slot count.
+  /// By rank: the local indexes of the states of this rank that are ghosts there.
+  std::vector<ChunkedList<std::uint32_t>> subscriptions_;
+  /// Of the rank on which it is greatest: the ghosts for each MiB of the memory budget.
+  std::uint64_t max_ghosts_per_mib_ = 0;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,8 +2,11 @@
 
 #include "refine/input_rows.h"
 #include "refine/sweep/ghosts.h"
+#include "refine/sweep/row_sums.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+class SlotTable;
 
 /// A list of slots for each row of a chunk.
 struct RowTargets {
@@ -23,31 +26,53 @@ struct RowTargets {
 ///
 /// If memory is short, the rows are in a scratch file, and the operations throw ScratchError. They take any
 /// chunks of the shard in any order. Each returns an element for each row of `chunk`, which is valid until
-/// the next operation.
+/// the next call of the same operation.
 class SweepGraph {
  public:
-  /// Collective. `shard` must outlive the graph.
+  /// Collective: one exchange. `shard` must outlive the graph.
   SweepGraph(const Shard& shard, InputRows& input);
 
-  const Ghosts& get_ghosts() const;
-  Slot get_slot_count() const { return get_ghosts().get_slot_count(); }
+  const Ghosts& get_ghosts() const { return ghosts_; }
+  Slot get_slot_count() const { return ghosts_.get_slot_count(); }
 
   /// Returns the sums of `coefficients[symbol] * values[target]` over all symbols. `Sum` is std::uint64_t or
   /// Uint128, and wraps around.
   template <typename Sum, std::unsigned_integral Value>
   std::span<const Sum> sum_rows(const Chunk& chunk, std::span<const Sum> coefficients,
-                                std::span<const Value> values) const;
+                                std::span<const Value> values) const {
+    std::span<const Sum> sums;
+    for_each_part(chunk, [&](const DeltaRows& rows) {
+      sums = std::get<RowSummer<Sum>>(summers_).sum_part(rows, coefficients, values.data());
+    });
+    return sums;
+  }
 
   /// Returns the targets on `symbol`.
   std::span<const Slot> find_targets(const Chunk& chunk, std::uint32_t symbol) const;
 
   /// Returns the distinct targets for which `is_selected(slot)` holds. Their order within a row is arbitrary.
-  const RowTargets& list_targets(const Chunk& chunk, std::predicate<Slot> auto is_selected) const;
+  const RowTargets& list_targets(const Chunk& chunk, std::predicate<Slot> auto is_selected) const {
+    for_each_part(chunk, [&](const DeltaRows& rows) {
+      select_slots(rows.targets, is_selected, is_target_selected_);
+      select_slots(rows.removed_targets, is_selected, is_removal_selected_);
+      list_selected_targets(rows);
+    });
+    return row_targets_;
+  }
 
   /// Returns the masks of the 64 symbols from `first_symbol` on for whose targets `is_selected(slot)` holds.
   /// `first_symbol` is a multiple of 64.
   std::span<const SymbolMask> mask_symbols(const Chunk& chunk, std::uint32_t first_symbol,
-                                           std::predicate<Slot> auto is_selected) const;
+                                           std::predicate<Slot> auto is_selected) const {
+    masks_.resize(1 + chunk.state_count);
+    masks_[0] = is_selected(Slot{0}) ? get_full_mask(shard_.shape.symbol_count - first_symbol) : 0;
+    for_each_part(chunk, [&](const DeltaRows& rows) {
+      select_slots(rows.targets, is_selected, is_target_selected_);
+      select_slots(rows.removed_targets, is_selected, is_removal_selected_);
+      mask_selected_symbols(rows, first_symbol);
+    });
+    return std::span<const SymbolMask>(masks_).subspan(1);
+  }
 
   /// Returns for each slot the number of this rank's states with a transition into it, which includes a state
   /// with a loop. Ghosts::reduce_values gives the owners the totals.
@@ -56,7 +81,44 @@ class SweepGraph {
   /// Calls `visit(rows)` with the parts of `chunk`, in ascending order.
   void for_each_part(const Chunk& chunk, absl::FunctionRef<void(const DeltaRows&)> visit) const;
 
-  std::uint64_t get_memory_bytes() const;
+  /// The size of the rows that are in memory, and of the ghosts.
+  std::uint64_t get_memory_bytes() const { return row_memory_bytes_ + ghosts_.get_memory_bytes(); }
+
+ private:
+  /// The bytes of DeltaRows, in one of two places.
+  struct StoredPart {
+    Bytes bytes;
+    std::optional<ScratchRecord> record;
+  };
+
+  SweepGraph(const Shard& shard, InputRows& input, SlotTable&& slots);
+
+  static void select_slots(std::span<const Slot> slots, auto& is_selected, Buffer<bool>& results) {
+    results.resize(slots.size());
+    std::ranges::transform(slots, results.begin(), [&](Slot slot) -> bool { return is_selected(slot); });
+  }
+
+  const std::vector<StoredPart>& get_parts(const Chunk& chunk) const {
+    return chunk_parts_[chunk.first_index >> shard_.chunk_bits];
+  }
+  /// The result is valid until the next call.
+  DeltaRows read_part(const StoredPart& part) const;
+  void list_selected_targets(const DeltaRows& rows) const;
+  void mask_selected_symbols(const DeltaRows& rows, std::uint32_t first_symbol) const;
+
+  const Shard& shard_;
+  Ghosts ghosts_;
+  std::vector<std::vector<StoredPart>> chunk_parts_;
+  std::uint64_t row_memory_bytes_ = 0;
+
+  // The memory that the operations reuse.
+  mutable Bytes part_bytes_;
+  mutable std::tuple<RowSummer<std::uint64_t>, RowSummer<Uint128>> summers_;
+  mutable Buffer<bool> is_target_selected_;
+  mutable Buffer<bool> is_removal_selected_;
+  mutable RowTargets row_targets_;
+  mutable Buffer<Slot> symbol_targets_;
+  mutable Buffer<SymbolMask> masks_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

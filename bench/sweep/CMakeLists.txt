@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+add_executable(sweep-benchmark main.cpp)
+target_include_directories(sweep-benchmark PRIVATE "${PROJECT_SOURCE_DIR}")
+target_link_libraries(sweep-benchmark PRIVATE CLI11::CLI11 dfamin_allocator dfamin_refine)
+set_target_properties(sweep-benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")

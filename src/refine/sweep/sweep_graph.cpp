@@ -1,0 +1,178 @@
+#include "refine/sweep/sweep_graph.h"
+
+#include "base/sort.h"
+#include "refine/sweep/delta_builder.h"
+#include "refine/sweep/slot_table.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+/// What the rounds need beside the graph, when none of their steps economizes.
+constexpr std::uint64_t kAmpleBytesPerState = 96;
+constexpr std::uint64_t kAmpleBytesPerGhost = 16;
+
+SlotTable collect_targets(const Shard& shard, InputRows& input) {
+  SlotTable slots(shard);
+  if (shard.rank_count == 1) return slots;
+  for (const Chunk& chunk : shard.chunks) {
+    shard.report_step({"finding ghosts", chunk.first_index, shard.local_state_count});
+    input.for_each_piece(chunk,
+                         [&](StateId, const PackedRows& rows) { slots.add_targets(rows.patch_targets); });
+  }
+  return slots;
+}
+
+/// Sets `results[1 + row]` to the result of its reference plus `get_change(patch)` for each of its patches.
+/// Sums wrap around. As in RowSummer, no branch depends on the number of patches of a row.
+template <typename Result>
+void accumulate_changes(const DeltaRows& rows, Result* results, auto get_change) {
+  Buffer<Result> prefixes(rows.targets.size() + 1);
+  Result total = prefixes[0] = 0;
+  for (std::size_t patch = 0; patch < rows.targets.size(); ++patch)
+    prefixes[patch + 1] = total += get_change(patch);
+  const Result* prefix = prefixes.data();
+  for (std::size_t row = 0; row < rows.references.size(); ++row) {
+    const Result previous = *prefix;
+    prefix += rows.patch_counts[row];
+    results[1 + rows.first_row + row] = results[rows.references[row]] + (*prefix - previous);
+  }
+}
+
+/// Returns for each removal the mask of its symbols among the 64 from `first_symbol` on.
+Buffer<SymbolMask> list_removal_masks(const DeltaRows& rows, std::uint32_t first_symbol) {
+  Buffer<SymbolMask> masks(rows.removed_sets.size());
+  std::ranges::transform(rows.removed_sets, masks.begin(), [&](std::uint16_t set) {
+    return select_value(rows.sets[set].first_symbol == first_symbol, rows.sets[set].mask, 0);
+  });
+  return masks;
+}
+
+}  // namespace
+
+SweepGraph::SweepGraph(const Shard& shard, InputRows& input)
+    : SweepGraph(shard, input, collect_targets(shard, input)) {}
+
+SweepGraph::SweepGraph(const Shard& shard, InputRows& input, SlotTable&& slots)
+    : shard_(shard), ghosts_(shard, slots.assign_slots()) {
+  const std::uint64_t spare_bytes =
+      shard.memory.get_spare_bytes(kAmpleBytesPerState * shard.local_state_count +
+                                   kAmpleBytesPerGhost * (get_slot_count() - shard.local_state_count) +
+                                   ghosts_.get_memory_bytes() + input.get_memory_bytes());
+  ScratchWriter writer(shard.memory.scratch_space, "sweep");
+  const auto store_part = [&](const DeltaRows& rows) {
+    StoredPart& part = chunk_parts_.back().emplace_back(StoredPart{rows.serialize_rows()});
+    if (row_memory_bytes_ + part.bytes.size() > spare_bytes) part.record = writer.append_record(part.bytes);
+    if (part.record) part.bytes = {};
+    row_memory_bytes_ += part.bytes.size();
+  };
+  DeltaBuilder builder;
+  Buffer<Slot> patch_slots;
+  for (const Chunk& chunk : shard.chunks) {
+    shard.report_step({"deriving delta rows", chunk.first_index, shard.local_state_count});
+    chunk_parts_.emplace_back();
+    input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
+      slots.find_slots(rows.patch_targets, patch_slots);
+      builder.convert_piece(rows, patch_slots, narrow_cast(first_state - chunk.first_state), store_part);
+    });
+  }
+  input.release_buffers();
+}
+
+DeltaRows SweepGraph::read_part(const StoredPart& part) const {
+  if (!part.record) return DeltaRows::view_bytes(part.bytes);
+  part_bytes_.clear();
+  part_bytes_.resize(part.record->get_size());
+  part.record->read_pages(0, part_bytes_);
+  return DeltaRows::view_bytes(part_bytes_);
+}
+
+void SweepGraph::for_each_part(const Chunk& chunk, absl::FunctionRef<void(const DeltaRows&)> visit) const {
+  for (const StoredPart& part : get_parts(chunk)) visit(read_part(part));
+}
+
+std::span<const Slot> SweepGraph::find_targets(const Chunk& chunk, std::uint32_t symbol) const {
+  symbol_targets_.resize(1 + chunk.state_count);
+  symbol_targets_[0] = 0;
+  const unsigned bit = symbol % kSymbolsPerMask;
+  for_each_part(chunk, [&](const DeltaRows& rows) {
+    const Buffer<SymbolMask> masks = list_removal_masks(rows, symbol - bit);
+    accumulate_changes(rows, symbol_targets_.data(), [&](std::size_t patch) {
+      return select_value((masks[rows.removals[patch]] >> bit & 1) != 0,
+                          rows.targets[patch] - rows.get_removed_target(patch), 0);
+    });
+  });
+  return std::span<const Slot>(symbol_targets_).subspan(1);
+}
+
+void SweepGraph::mask_selected_symbols(const DeltaRows& rows, std::uint32_t first_symbol) const {
+  const Buffer<SymbolMask> masks = list_removal_masks(rows, first_symbol);
+  accumulate_changes(rows, masks_.data(), [&](std::size_t patch) {
+    const std::size_t removal = rows.removals[patch];
+    return masks[removal] *
+           (SymbolMask{is_target_selected_[patch]} - SymbolMask{is_removal_selected_[removal]});
+  });
+}
+
+void SweepGraph::list_selected_targets(const DeltaRows& rows) const {
+  Buffer<std::uint32_t>& offsets = row_targets_.offsets;
+  Buffer<Slot>& slots = row_targets_.slots;
+  if (rows.first_row == 0) offsets.assign(1, 0);
+  std::uint32_t count = offsets.back();
+  std::size_t patch = 0;
+  Buffer<Slot> dropped(shard_.shape.symbol_count + 1);
+  for (std::size_t row = 0; row < rows.references.size(); ++row) {
+    slots.resize(count + shard_.shape.symbol_count + 1);
+    std::size_t dropped_count = 0;
+    for (const std::size_t end = patch + rows.patch_counts[row]; patch < end; ++patch) {
+      slots[count] = rows.targets[patch];
+      count += static_cast<unsigned>(rows.has_flag(patch, kAddsTarget)) &
+               static_cast<unsigned>(is_target_selected_[patch]);
+      dropped[dropped_count] = rows.get_removed_target(patch);
+      dropped_count += static_cast<unsigned>(rows.has_flag(patch, kDropsTarget)) &
+                       static_cast<unsigned>(is_removal_selected_[rows.removals[patch]]);
+    }
+    const std::size_t reference = rows.references[row];
+    const std::uint32_t end = reference == 0 ? 0 : offsets[reference];
+    for (std::uint32_t index = reference == 0 ? 0 : offsets[reference - 1]; index < end; ++index) {
+      const Slot target = slots[count] = slots[index];
+      count += std::count(dropped.data(), dropped.data() + dropped_count, target) == 0 ? 1 : 0;
+    }
+    offsets.push_back(count);
+  }
+  slots.resize(count);
+}
+
+/// The transpose of a sweep: a patch counts for its row and for each row that inherits from that.
+Buffer<std::uint32_t> SweepGraph::count_predecessors() const {
+  Buffer<std::uint32_t> counts(get_slot_count(), 0);
+  Buffer<std::uint32_t> subtree_sizes;  // Of the base row, and then by row.
+  Buffer<std::uint32_t> drop_counts;    // By removal.
+  Buffer<std::uint32_t> size_changes;   // By patch: its subtree size minus that of the patch before.
+  for (const Chunk& chunk : shard_.chunks) {
+    subtree_sizes.assign(1 + chunk.state_count, 1);
+    const std::vector<StoredPart>& parts = get_parts(chunk);
+    for (auto part = parts.rbegin(); part != parts.rend(); ++part) {
+      const DeltaRows rows = read_part(*part);
+      size_changes.assign(rows.targets.size() + 1, 0);
+      for (std::size_t row = rows.references.size(), patch = rows.targets.size(); row-- > 0;) {
+        const std::uint32_t size = subtree_sizes[1 + rows.first_row + row];
+        subtree_sizes[rows.references[row]] += size;
+        size_changes[patch] -= size;
+        patch -= rows.patch_counts[row];
+        size_changes[patch] += size;
+      }
+      drop_counts.assign(rows.removed_targets.size(), 0);
+      std::uint32_t size = 0;
+      for (std::size_t patch = 0; patch < rows.targets.size(); ++patch) {
+        size += size_changes[patch];
+        counts[rows.targets[patch]] += select_value(rows.has_flag(patch, kAddsTarget), size, 0);
+        drop_counts[rows.removals[patch]] += select_value(rows.has_flag(patch, kDropsTarget), size, 0);
+      }
+      for (std::size_t removal = 0; removal < drop_counts.size(); ++removal)
+        counts[rows.removed_targets[removal]] -= drop_counts[removal];
+    }
+  }
+  return counts;
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

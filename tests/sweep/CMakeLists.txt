@@ -1,0 +1,1 @@
+dfamin_add_test(sweep SOURCES sweep_graph_test.cpp LIBRARIES dfamin_generate dfamin_refine)
