@@ -64,25 +64,6 @@ std::vector<StateId> draw_suffix_lengths(StateId total, RandomStream& random) {
   return lengths;
 }
 
-/// Builds the trie in a zeroed table, in which target 0 means no child. Returns the state of each pattern.
-std::vector<StateId> insert_patterns(RandomStream& random, DenseRows& table) {
-  TextSource text(random, table.symbol_count);
-  std::vector<StateId> pattern_states;
-  StateId next_state = 1;
-  for (const StateId suffix_length : draw_suffix_lengths(table.get_row_count() - 1, random)) {
-    text.start_word();
-    StateId state = 0;
-    for (const StateId end_state = next_state + suffix_length; next_state < end_state;) {
-      StateId& child = table.get_row(state)[text.draw_letter()];
-      if (child == 0) child = next_state++;
-      state = child;
-    }
-    pattern_states.push_back(state);
-    table.labels[state] = pattern_states.size();
-  }
-  return pattern_states;
-}
-
 /// Takes each missing target and label from the state's failure state (Aho and Corasick, 1975).
 void add_failure_transitions(DenseRows& table) {
   struct QueueEntry {
@@ -110,12 +91,46 @@ void add_failure_transitions(DenseRows& table) {
 
 }  // namespace
 
-std::vector<StateId> build_aho_corasick(StateId state_count, RandomStream& random, DenseRows& table) {
-  table.labels.assign(state_count, 0);
-  table.targets.assign(std::size_t{state_count} * table.symbol_count, 0);
-  std::vector<StateId> pattern_states = insert_patterns(random, table);
-  add_failure_transitions(table);
+std::vector<StateId> insert_patterns(StateId state_count, PatternLetters letters, RandomStream& random,
+                                     DenseRows& trie) {
+  StateId next_state = std::max<StateId>(trie.get_row_count(), 1);
+  const std::size_t old_target_count = trie.targets.size();
+  trie.labels.assign(next_state + state_count, 0);
+  trie.targets.resize(trie.labels.size() * trie.symbol_count);
+  std::fill(trie.targets.begin() + old_target_count, trie.targets.end(), 0);
+  TextSource text(random, letters.end_letter);
+  std::vector<StateId> pattern_states;
+  for (const StateId suffix_length : draw_suffix_lengths(state_count, random)) {
+    text.start_word();
+    StateId state = 0;
+    for (const StateId end_state = next_state + suffix_length; next_state < end_state;) {
+      std::uint32_t letter = text.draw_letter();
+      if (state == 0 && letter < letters.min_initial)
+        letter = letters.min_initial + letter % (letters.end_letter - letters.min_initial);
+      StateId& child = trie.get_row(state)[letter];
+      if (child == 0) child = next_state++;
+      state = child;
+    }
+    pattern_states.push_back(state);
+  }
   return pattern_states;
+}
+
+void finish_aho_corasick(std::span<const StateId> pattern_states, DenseRows& trie) {
+  for (Label label = 1; const StateId state : pattern_states) trie.labels[state] = label++;
+  add_failure_transitions(trie);
+}
+
+std::vector<StateId> build_aho_corasick(StateId state_count, RandomStream& random, DenseRows& table) {
+  std::vector<StateId> pattern_states =
+      insert_patterns(state_count - 1, {.end_letter = table.symbol_count}, random, table);
+  finish_aho_corasick(pattern_states, table);
+  return pattern_states;
+}
+
+void repeat_matcher_symbols(std::span<StateId> targets) {
+  for (std::size_t symbol = kMaxMatcherSymbolCount; symbol < targets.size(); ++symbol)
+    targets[symbol] = targets[symbol - kMaxMatcherSymbolCount];
 }
 
 }  // namespace dfamin

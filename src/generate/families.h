@@ -11,6 +11,7 @@
 namespace dfamin {
 
 std::unique_ptr<Generator> make_ids_generator(const GeneratorOptions& options);
+std::unique_ptr<Generator> make_product_generator(const GeneratorOptions& options);
 std::unique_ptr<Generator> make_sink_generator(const GeneratorOptions& options);
 std::unique_ptr<Generator> make_random_generator(const GeneratorOptions& options);
 std::unique_ptr<Generator> make_cycle_generator(const GeneratorOptions& options);

@@ -25,7 +25,7 @@ constexpr std::array kFamilies = {
     Family{"random", make_random_generator},   Family{"counter", make_counter_generator},
     Family{"literal", make_literal_generator}, Family{"layered", make_layered_generator},
     Family{"cycle", make_cycle_generator},     Family{"fibonacci", make_fibonacci_generator},
-    Family{"mixed", make_mixed_generator, 4},
+    Family{"mixed", make_mixed_generator, 4},  Family{"product", make_product_generator, 4},
 };
 
 void check_range(std::string_view name, double value, double minimum, double maximum) {

@@ -33,12 +33,12 @@ inline constexpr std::uint64_t kTraversalBytesPerState = 2 * sizeof(std::uint32_
 struct GeneratorOptions {
   std::string family;  ///< One of list_families().
   std::uint32_t state_count = 0;
-  std::uint32_t symbol_count = 64;  ///< At least 4 for `ids` and `mixed`.
+  std::uint32_t symbol_count = 64;  ///< At least 4 for `ids`, `mixed` and `product`.
   std::uint64_t seed = 1;
   /// The approximate ratio of reachable states to minimal states: 1 (exactly none merge) to kMaxReduction.
   double reduction = 1.03;
   /// The layer count of `counter`, `literal` and `layered`. Limited to the minimal state count.
-  /// In `mixed`, the length of the longest rules.
+  /// In `mixed`, the length of the longest rules. In `product`, that of the repeat.
   std::uint32_t depth = 1000;
   StateNumbering numbering = StateNumbering::kNative;
   /// What a numbering may use for a traversal. Does not change the automaton.

@@ -19,8 +19,6 @@ namespace dfamin {
 namespace {
 
 constexpr StateId kMaxMatcherSize = 1'000'000;
-/// Further symbols behave like these, so that the matcher's memory does not grow with `symbol_count`.
-constexpr std::uint32_t kMaxMatcherSymbolCount = 64;
 /// Levels of the matcher are merged into bands of at least this many states (journal/ids-generator.md).
 constexpr StateId kMinBandSize = 16384;
 constexpr Label kDotStarLabelBit = 1U << 30;
@@ -135,9 +133,7 @@ class IdsGenerator final : public Generator {
               ? fill_preamble_row(state, targets)
               : fill_product_row(run->context, band_starts_[run->band + 1] - (run->end_state - state),
                                  targets);
-      for (std::size_t symbol = kMaxMatcherSymbolCount; symbol < targets.size(); ++symbol) {
-        targets[symbol] = targets[symbol - kMaxMatcherSymbolCount];
-      }
+      repeat_matcher_symbols(targets);
     }
   }
 

@@ -4,7 +4,7 @@ import struct
 
 import pytest
 
-FAMILIES = ["ids", "sink", "random", "counter", "literal", "layered", "cycle", "fibonacci", "mixed"]
+FAMILIES = ["ids", "sink", "random", "counter", "literal", "layered", "cycle", "fibonacci", "mixed", "product"]
 MAX_STATE_COUNT = 2**32 - 2
 
 
