@@ -1,8 +1,8 @@
-// Regions: a static index of the edges into cold states, on which a closure takes at most three exchanges.
+// Regions: a static index of the edges into cold states, on which a closure takes few exchanges.
 //
-// A state is *cold* if it has few distinct predecessors. The cold states form a forest, whose trees are cut
-// into *regions*, and one rank holds all edges into a region. The *radius* of a state is a length up to which
-// every backward path from it uses only such edges, and continues in another region at most twice.
+// A state is *cold* if it has few distinct predecessors. The cold states form a forest, which is cut into
+// *regions*, and one rank holds all edges into a region. The *radius* of a state is the greatest length up to
+// which every backward path from it uses only such edges, and continues in another region at most twice.
 // Regions, radii and weights depend on the automaton and on RegionOptions alone.
 #pragma once
 
@@ -12,36 +12,37 @@
 #include "refine/bitmap.h"
 #include "refine/closure/closure_value.h"
 #include "refine/closure/region_options.h"
-#include "shard/shard.h"
+#include "refine/sweep/sweep_graph.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-class Ghosts;
-class SweepGraph;
+struct KnownSingletons;
+struct RegionIndex;
 
 /// All arrays and bitmaps are indexed by LocalIndex.
 class Regions {
  public:
   /// Collective. Keeps a reference to `shard` only. The rows of unreachable states take part like any other.
-  Regions(const Shard& shard, const SweepGraph& graph, const Ghosts& ghosts, const RegionOptions& options);
+  Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options);
   Regions(Regions&&) noexcept;
   ~Regions();
 
-  std::span<const Radius> get_radii() const;
+  std::span<const Radius> get_radii() const { return radii_; }
 
   /// The weight of a state is 2 to this power: about 1 + its predecessors / (4 * their mean).
-  std::span<const std::uint8_t> get_weight_exponents() const;
+  std::span<const std::uint8_t> get_weight_exponents() const { return weight_exponents_; }
 
   /// Collective. `values` has source(x) of each state, whose length must not exceed the radius of x. Replaces
   /// it by the solution of the equation in closure_value.h, and returns the states whose values rose.
   /// `singletons` must include the `singletons` of all earlier calls. Nothing else is carried between calls,
-  /// so new Regions give the same solution after a recovery.
+  /// so new Regions give the same solution after a recovery. Throws ScratchError.
   Bitmap solve_closure(std::span<ClosureValue> values, const Bitmap& singletons);
 
  private:
-  struct Implementation;
-
-  std::unique_ptr<Implementation> implementation_;
+  std::unique_ptr<RegionIndex> index_;
+  std::unique_ptr<KnownSingletons> known_singletons_;
+  Buffer<Radius> radii_;
+  Buffer<std::uint8_t> weight_exponents_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

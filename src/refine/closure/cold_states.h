@@ -1,0 +1,23 @@
+// The cold states of an automaton, and their forest.
+#pragma once
+
+#include "refine/closure/region_options.h"
+#include "refine/sweep/sweep_graph.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+/// By LocalIndex.
+struct ColdStates {
+  /// The distinct predecessors of a cold state, which has at least one. 0 for a hot state.
+  Buffer<std::uint8_t> edge_counts;
+  /// Of a cold state, the predecessor that has the most predecessors itself, then the smallest. kNoState if
+  /// that is a fork, or if any predecessor is hot.
+  Buffer<StateId> parents;
+  Buffer<std::uint8_t> weight_exponents;  ///< See Regions::get_weight_exponents.
+};
+
+/// Collective: three exchanges. Halves RegionOptions::max_predecessor_count until there are at most four
+/// edges into cold states for each state.
+ColdStates find_cold_states(const Shard& shard, const SweepGraph& graph, const RegionOptions& options);
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

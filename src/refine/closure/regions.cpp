@@ -1,0 +1,58 @@
+#include "refine/closure/regions.h"
+
+#include "refine/closure/closure_solver.h"
+#include "refine/closure/cold_states.h"
+#include "refine/closure/index_builder.h"
+#include "refine/closure/radii.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+/// The peak of a round beside the graph and the regions. The graph has left at least as much.
+constexpr std::uint64_t kRoundPeakBytesPerState = 56;
+constexpr std::uint64_t kRoundPeakBytesPerGhost = 16;
+/// A closure has the packets of two exchanges, an outbox, its copy in the network, and earlier values.
+constexpr std::uint64_t kBufferCount = 5;
+constexpr std::uint64_t kMinBufferBytesPerState = 2;
+
+}  // namespace
+
+Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options) {
+  shard.report_step({"finding cold states"});
+  ColdStates cold_states = find_cold_states(shard, graph, options);
+  weight_exponents_ = std::move(cold_states.weight_exponents);
+
+  shard.report_step({"finding trees"});
+  Buffer<TreePosition> positions = find_tree_positions(shard, std::move(cold_states.parents));
+  shard.report_step({"cutting regions"});
+  const RegionCuts cuts(shard, positions, cold_states.edge_counts, options);
+  Buffer<RegionId> regions =
+      cuts.find_regions(std::exchange(positions, {}), std::exchange(cold_states.edge_counts, {}));
+
+  shard.report_step({"building regions"});
+  const std::uint64_t spare_bytes = shard.memory.get_spare_bytes(
+      kRoundPeakBytesPerState * shard.local_state_count +
+      kRoundPeakBytesPerGhost * (graph.get_slot_count() - shard.local_state_count) +
+      graph.get_memory_bytes());
+  const std::uint64_t buffer_bytes =
+      std::max({spare_bytes / kBufferCount, kMinBufferBytesPerState * shard.local_state_count,
+                std::uint64_t{options.min_buffer_bytes}});
+  index_ =
+      std::make_unique<RegionIndex>(RegionIndex{shard, {shard, cuts.get_weights(), options}, buffer_bytes});
+  SpillStore store(shard.memory.scratch_space, "regions", spare_bytes);
+  build_units(graph, std::move(regions), store, *index_);
+
+  shard.report_step({"computing radii"});
+  radii_ = compute_radii(*index_);
+  known_singletons_ = std::make_unique<KnownSingletons>(*index_);
+}
+
+Regions::Regions(Regions&&) noexcept = default;
+Regions::~Regions() = default;
+
+Bitmap Regions::solve_closure(std::span<ClosureValue> values, const Bitmap& singletons) {
+  index_->shard.report_step({"solving a closure"});
+  return solve_equation(*index_, *known_singletons_, values, singletons);
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/record_codec.h"
+#include "base/varint.h"
+#include "refine/closure/region_layout.h"
+#include "refine/closure/spill_store.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+/// Carries packets of records to units (region_layout.h). It takes one exchange, unless a rank sends more
+/// than its `buffer_bytes`. What a rank receives beyond its `buffer_bytes` waits in a scratch file.
+class UnitExchange {
+ public:
+  UnitExchange(const Shard& shard, std::uint32_t unit_count, std::uint64_t buffer_bytes);
+
+  /// May take part in an exchange, so the caller must not start another collective operation before
+  /// finish_sending. `key` tells the receiver who sent the packet, and what it holds.
+  void send_packet(UnitAddress address, std::uint32_t key,
+                   const std::ranges::contiguous_range auto& records) {
+    send_bytes(address, key, encode_records(records));
+  }
+
+  /// Collective. Returns the sum of `count` over all ranks.
+  std::uint64_t finish_sending(std::uint64_t count = 0);
+
+  bool has_packets(std::uint32_t unit) const { return !inboxes_[unit].empty(); }
+
+  /// Calls `visit(key, bytes)` for each packet to `unit`, with the bytes of its records. The packets of one
+  /// rank keep their order.
+  void visit_packets(std::uint32_t unit, auto visit) const {
+    Bytes storage;
+    for (const StoredBytes& packets : inboxes_[unit]) {
+      for (ByteReader reader(packets.read_bytes(storage)); !reader.get_remaining().empty();) {
+        const auto key = narrow_cast(read_varint(reader));
+        visit(key, decode_records(reader.read_bytes(read_varint(reader))));
+      }
+    }
+  }
+
+  /// The same, and then frees the packets.
+  void take_packets(std::uint32_t unit, auto visit) {
+    visit_packets(unit, visit);
+    inboxes_[unit].clear();
+  }
+
+ private:
+  void send_bytes(UnitAddress address, std::uint32_t key, ByteSpan bytes);
+  std::vector<Summary> exchange_packets(const Summary& summary);
+
+  const Shard& shard_;
+  std::uint64_t buffer_bytes_;
+  Outbox<std::byte> outbox_;
+  std::uint64_t outbox_bytes_ = 0;
+  SpillStore store_;
+  std::vector<std::vector<StoredBytes>> inboxes_;  ///< By unit.
+};
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

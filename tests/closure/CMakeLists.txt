@@ -1,0 +1,5 @@
+set(sources regions_test.cpp)
+dfamin_add_test(closure SOURCES ${sources} LIBRARIES dfamin_refine)
+dfamin_add_test(id64_closure SOURCES ${sources} LIBRARIES dfamin_refine)
+target_compile_definitions(id64_closure_test PRIVATE DFAMIN_ID_BITS=64)
+set_target_properties(id64_closure_test PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
