@@ -31,6 +31,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--states", type=int, default=10_000_000, help="of the input; each takes 772 bytes")
     parser.add_argument("--seed", type=int, default=1, help="of the input")
     parser.add_argument("--depth", type=int, default=1000, help="of the input, in a deep family")
+    parser.add_argument("--reduction", type=float, default=1.03, help="of the input")
+    parser.add_argument("--numbering", default="native", help="of the input")
     parser.add_argument("--jumps", choices=("auto", "off"), default="auto", help="of the jobs")
     parser.add_argument("--nodes", type=int, default=8, help="all of which compute")
     parser.add_argument("--repeats", type=int, default=3, help="jobs to run, one after another")
@@ -44,6 +46,7 @@ def generate_workload(options: argparse.Namespace, directory: Path) -> Workload:
     for index, part in enumerate(parts):
         generated = run_json(options.binary, "generate", options.family, "--states", options.states,
                              "--seed", options.seed, "--depth", options.depth,
+                             "--reduction", options.reduction, "--numbering", options.numbering,
                              "--part", f"{index}/{len(parts)}", "-o", part)
     minimized = run_json(options.binary, "minimize", *parts, "-o", directory / "expected.dfa")
     (directory / "expected.dfa").unlink()

@@ -14,7 +14,7 @@ from typing import Any
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
 DEFAULT_BINARY = Path(os.environ.get("DFAMIN_BINARY", PROJECT_DIRECTORY / "build/release/dfamin"))
-FAMILIES = ("ids", "sink", "random", "counter", "literal", "layered", "cycle", "mixed")
+FAMILIES = ("ids", "product", "sink", "random", "counter", "literal", "layered", "cycle", "mixed")
 
 
 @dataclass(frozen=True)

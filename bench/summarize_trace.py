@@ -19,6 +19,7 @@ class Operation:
     index: int
     phase: str
     round: int
+    step: str
     kind: str
     seconds: dict[str, float]
     mean_bytes: float
@@ -49,15 +50,20 @@ def merge_rows(index: int, rows: dict[str, dict[str, str]], previous: dict[str, 
     }
     return Operation(
         index=index, phase=first_row["phase"], round=int(first_row["round"]), kind=first_row["kind"],
+        step=first_row["step"],
         seconds={column: value / 1e6 for column, value in microseconds.items()},
         mean_bytes=fmean(read_column("bytes")), max_bytes=max(read_column("bytes")),
         slowest_node=max(rows, key=lambda node: int(rows[node]["max_compute_us"])))
 
 
-def read_operations(files: dict[str, Path]) -> list[Operation]:
-    """Returns the operations that all nodes have recorded. Ignores an incomplete last line."""
+def read_rows(files: dict[str, Path]) -> list[dict[str, dict[str, str]]]:
+    """Returns the row of each node for the operations that all have recorded. Ignores an incomplete line."""
     traces = [csv.DictReader(file.read_text().split("\n")[:-1]) for file in files.values()]
-    rows = [dict(zip(files, node_rows)) for node_rows in zip(*traces)]
+    return [dict(zip(files, node_rows)) for node_rows in zip(*traces)]
+
+
+def read_operations(files: dict[str, Path]) -> list[Operation]:
+    rows = read_rows(files)
     return [merge_rows(index, rows[index], rows[index - 1] if index else {}) for index in range(len(rows))]
 
 
@@ -69,7 +75,7 @@ def format_group(label: str, operations: Sequence[Operation]) -> str:
     slowest_nodes = sorted(delays, key=lambda node: -delays[node])[:3]
     times = "".join(f"{sum(operation.seconds[column] for operation in operations):9.3f}"
                     for column in TIME_COLUMNS)
-    return (f"{label:32}{len(operations):6}{times}"
+    return (f"{label:48}{len(operations):6}{times}"
             f"{sum(operation.mean_bytes for operation in operations) / 1e6:9.2f}"
             f"{sum(operation.max_bytes for operation in operations) / 1e6:9.2f}  "
             + ", ".join(f"{node} ({counts[node]}x, {delays[node]:.2f} s)" for node in slowest_nodes))
@@ -77,9 +83,22 @@ def format_group(label: str, operations: Sequence[Operation]) -> str:
 
 LABELS: dict[str, Callable[[Operation], str]] = {
     "phase": lambda operation: operation.phase,
+    "step": lambda operation: f"{operation.phase}: {operation.step}",
     "round": lambda operation: f"{operation.phase} {operation.round}",
     "operation": lambda operation: f"{operation.index} {operation.phase} {operation.round} {operation.kind}",
 }
+
+
+def find_epochs(directory: Path, selected_job: str | None) -> dict[tuple[int, str], dict[str, Path]]:
+    """Returns the file of each node, by ascending epoch and job."""
+    epochs: dict[tuple[int, str], dict[str, Path]] = defaultdict(dict)
+    for file in sorted(directory.rglob("*.trace.csv")):
+        job, epoch, node = file.name.removesuffix(".trace.csv").rsplit(".", 2)
+        if selected_job in (None, job):
+            epochs[int(epoch), job][node] = file
+    if not epochs:
+        raise SystemExit(f"{directory}: no matching *.trace.csv file")
+    return dict(sorted(epochs.items()))
 
 
 def main() -> None:
@@ -89,21 +108,14 @@ def main() -> None:
     parser.add_argument("--by", choices=LABELS, default="phase", help="the grouping (default: phase)")
     arguments = parser.parse_args()
 
-    epochs: dict[tuple[int, str], dict[str, Path]] = defaultdict(dict)
-    for file in sorted(arguments.directory.rglob("*.trace.csv")):
-        job, epoch, node = file.name.removesuffix(".trace.csv").rsplit(".", 2)
-        if arguments.job in (None, job):
-            epochs[int(epoch), job][node] = file
-    if not epochs:
-        raise SystemExit(f"{arguments.directory}: no matching *.trace.csv file")
-    for (epoch_id, job), files in sorted(epochs.items()):
+    for (epoch_id, job), files in find_epochs(arguments.directory, arguments.job).items():
         operations = read_operations(files)
         groups = defaultdict(list)
         for operation in operations:
             groups[LABELS[arguments.by](operation)].append(operation)
         print(f"job {job}, epoch {epoch_id}, {len(files)} nodes")
         headings = "".join(f"{column:>9}" for column in (*TIME_COLUMNS, "MB", "max MB"))
-        print(f"{arguments.by:32}{'count':>6}{headings}  slowest nodes")
+        print(f"{arguments.by:48}{'count':>6}{headings}  slowest nodes")
         for label, group in (*groups.items(), ("total", operations)):
             print(format_group(label, group))
 

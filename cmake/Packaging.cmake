@@ -16,7 +16,7 @@ install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME dfamin.c
 install(FILES CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS)
-install(PROGRAMS bench/summarize_trace.py DESTINATION "${CMAKE_INSTALL_DOCDIR}/bench")
+install(PROGRAMS bench/summarize_trace.py bench/tabulate_delays.py DESTINATION "${CMAKE_INSTALL_DOCDIR}/bench")
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The dfamin developers")

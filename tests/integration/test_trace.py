@@ -4,6 +4,8 @@ import csv
 import sys
 import time
 
+import pytest
+
 from local_cluster import PROJECT_DIRECTORY, run_program, wait_until
 
 
@@ -36,3 +38,12 @@ def test_all_nodes_trace_the_same_operations(start_cluster, small_input, tmp_pat
     summary = run_program(sys.executable, script, tmp_path).splitlines()
     assert summary[-1].split()[:2] == ["total", str(len(traces[0]))]
     assert summary[-2].startswith("verification")
+
+    tables = run_program(sys.executable, PROJECT_DIRECTORY / "bench/tabulate_delays.py", tmp_path)
+    arrival, activity, causes = [list(map(float, line.split("|")[2:-1]))
+                                 for line in tables.splitlines() if line.startswith("| total")][-3:]
+    operation_count, median_seconds, most_seconds, last_seconds, _ = arrival
+    assert operation_count == len(traces[0])
+    assert 0 < median_seconds <= most_seconds <= last_seconds
+    assert sum(activity[:5]) == pytest.approx(most_seconds, abs=0.01)
+    assert sum(causes) == pytest.approx(last_seconds - median_seconds, abs=0.01)

@@ -6,7 +6,9 @@
 #include <fstream>
 #include <map>
 #include <mutex>
+#include <thread>
 
+#include "base/scheduler_times.h"
 #include "checkpoint/checkpoint.h"
 #include "collective/network_communicator.h"
 
@@ -25,6 +27,8 @@ class CollectiveTrace {
   struct Timestamp {
     std::chrono::microseconds wall;
     std::chrono::microseconds cpu;
+    std::chrono::microseconds runnable;     ///< The thread's wait for a processor.
+    std::chrono::microseconds lookup_wait;  ///< Its sleep in one-sided lookups.
   };
 
   /// One operation on one rank.
@@ -51,6 +55,8 @@ class CollectiveTrace {
     std::chrono::microseconds total_compute_time{0};
     std::chrono::microseconds total_compute_cpu_time{0};
     std::chrono::microseconds total_call_cpu_time{0};
+    std::chrono::microseconds total_runnable_time{0};
+    std::chrono::microseconds total_lookup_time{0};
   };
 
   void write_operation(const Call& last_call, const Operation& operation);
@@ -62,6 +68,7 @@ class CollectiveTrace {
   GroupProgress written_progress_;
   std::string written_step_name_;
   std::chrono::microseconds written_process_cpu_time_;
+  MachineDelays written_delays_ = read_machine_delays();
 };
 
 /// Forwards to the communicator of one rank, and records its operations.
@@ -83,17 +90,18 @@ class TracingCommunicator final : public Communicator {
     communicator_.visit_shared_memory(memory, visit);
   }
   HandlerTable& get_handlers() override { return communicator_.get_handlers(); }
-  std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
-    return communicator_.call_ranks(service, std::move(requests));
-  }
+  std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override;
 
  private:
+  CollectiveTrace::Timestamp read_timestamp() const;
   auto trace_call(std::string_view kind, const auto& call);
 
   Communicator& communicator_;
   CollectiveTrace& trace_;
   const RankPosition& position_;
   std::uint64_t operation_count_ = 0;
+  const std::thread::id rank_thread_ = std::this_thread::get_id();
+  std::chrono::microseconds lookup_wait_{0};  ///< Of `rank_thread_`.
   CollectiveTrace::Timestamp previous_return_;
 };
 

@@ -4,9 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "base/memory_budget.h"
+#include "base/scheduler_times.h"
 #include "collective/collectives.h"
 #include "config/node_files.h"
 #include "engine/resources.h"
@@ -29,15 +28,6 @@ double get_cpu_seconds(std::jthread& thread) {
   timespec time{};
   if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / std::nano::den;
-}
-
-/// Returns the time that the thread has waited for a processor, or 0 if it has ended.
-double read_runnable_seconds(pid_t thread_id) {
-  double running_nanoseconds = 0;
-  double runnable_nanoseconds = 0;
-  std::ifstream(fmt::format("/proc/self/task/{}/schedstat", thread_id)) >> running_nanoseconds >>
-      runnable_nanoseconds;
-  return runnable_nanoseconds / std::nano::den;
 }
 
 ErrorKind classify_error(const std::exception& error) {
@@ -150,7 +140,8 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
 
   const std::lock_guard lock(mutex_);
   for (const pid_t thread_id : rank_thread_ids_)
-    report.counters.rank_runnable_seconds += read_runnable_seconds(thread_id);
+    report.counters.rank_runnable_seconds +=
+        std::chrono::duration<double>(read_runnable_time(thread_id)).count();
   report.error = error_.message.empty() && committer_ ? committer_->get_error() : error_;
   // A shortage on any thread is the cause of whatever error followed it.
   if (const std::optional<MemoryShortage> shortage = get_process_budget().get_shortage())
