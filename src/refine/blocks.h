@@ -13,7 +13,12 @@ using BlockId = TypedIndex<struct BlockIdTag, PackedId>;
 inline constexpr BlockId kRootBlock(0);
 inline constexpr BlockId kNoBlock(kNoState);
 
-/// The index of a state in the row order of its rank's edge indexes, one index after another.
+/// A Rank in lists that have an element per edge, state or block.
+using CompactRank = std::uint16_t;
+static_assert(kMaxRankCount <= std::numeric_limits<CompactRank>::max());
+
+/// The index of a state in the arrays of the rounds. In index rounds, that is the row order of its rank's
+/// edge indexes, one index after another. In sweep rounds, it is the LocalIndex.
 using Position = TypedIndex<struct PositionTag>;
 
 /// A state got a new block. New blocks have the highest numbers, so a state's block only ever increases.

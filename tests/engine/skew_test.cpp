@@ -4,9 +4,9 @@
 #include <numeric>
 
 #include "collective/in_process.h"
-#include "refine/rounds/key_routes.h"
 #include "refine/rounds/round_log.h"
 #include "refine/rounds/rounds.h"
+#include "refine/split/splitter.h"
 #include "tests/engine/faulty_communicator.h"
 #include "tests/engine/simulated_job.h"
 
@@ -90,40 +90,59 @@ TEST(Skew, ReplaysALargeLogSegmentInBatches) {
   });
 }
 
+/// Returns the messages of each slice for `pages` of keys.
+std::vector<Outbox<Key>> route_keys(const Shard& shard, KeyRouting routing, std::vector<Buffer<Key>> pages) {
+  const RefineOptions options;
+  BlockTable block_table(shard, /*needs_holders=*/false);
+  KeyGrouper grouper;
+  SpillStore store(shard.memory);
+  std::vector<KeyPage> stored_pages;
+  for (Buffer<Key>& page : pages) stored_pages.push_back({store.store_values(std::move(page))});
+  KeyRoutes routes({shard, options, block_table, grouper, store, false}, routing, stored_pages,
+                   /*frees_keys=*/true);
+  EXPECT_EQ(stored_pages[0].keys.take_values().capacity(), 0);
+  std::vector<Outbox<Key>> slices;
+  for (std::uint32_t slice = 0; slice < routing.slice_count; ++slice)
+    slices.push_back(routes.take_slice(slice));
+  return slices;
+}
+
 TEST(Skew, SpreadsAnyHugeBlockByTheSharesOfTheRanks) {
   const Placement placement({kStateCount, 1, 0}, std::array<Rank, 2>{0, 1}, {kFullShare, 1});
   MemoryStore store;
   run_in_process(2, [&](Communicator& communicator) {
     const Shard shard(communicator, store, placement);
-    const BlockLayout layout(kStateCount, placement.get_shares());
     for (std::uint32_t order = 0; order < 8; ++order) {
       std::vector<Buffer<Key>> pages(1);
       for (StateId index = 0; index < kStateCount; ++index)
-        pages[0].push_back({order, {static_cast<std::uint32_t>(mix_bits(index)), 0, 1}, 1});
-      KeyRoutes routes(shard, layout, {.is_spread = true}, pages, /*frees_pages=*/true);
-      EXPECT_LT(routes.take_slice(0)[1].size(), kStateCount / kFullShare) << "order " << order;
+        pages[0].push_back({order, {static_cast<std::uint32_t>(mix_bits(index)), 0}, 1, 0, 1});
+      EXPECT_LT(route_keys(shard, {.is_spread = true}, std::move(pages))[0][1].size(),
+                kStateCount / kFullShare)
+          << "order " << order;
     }
   });
 }
 
 TEST(Skew, SlicesDivideManyBlocksAndOneHugeBlockEvenly) {
   constexpr std::uint32_t kSliceCount = 5;
-  run_on_ranks({}, [](const RefineContext& context, const FaultyCommunicator& /*communicator*/) {
-    const BlockLayout layout(kMaxStateCount, context.shard.placement.get_shares());
+  const Placement placement({kMaxStateCount, 1, 0}, kRankCount);
+  const BlockLayout layout(kMaxStateCount, placement.get_shares());
+  MemoryStore store;
+  run_in_process(kRankCount, [&](Communicator& communicator) {
+    if (communicator.get_rank() != 0) return;  // The block table of a rank takes a GiB of address space.
+    const Shard shard(communicator, store, placement);
     for (const bool is_huge : {false, true}) {
-      RandomEngine random(context.shard.rank);
+      RandomEngine random(1);
       std::vector<Buffer<Key>> pages(2, Buffer<Key>(kStateCount / 2));
       for (Buffer<Key>& page : pages) {
         for (Key& key : page) {
           const auto word = static_cast<std::uint32_t>(random());
-          key = is_huge ? Key{7, {word, 0, 1}, 1} : Key{layout.get_order(BlockId(word / 4)), {}, 1};
+          key = is_huge ? Key{7, {word, 0}, 1, 0, 1} : Key{layout.get_order(BlockId(word / 4)), {}, 0, 0, 1};
         }
       }
-      KeyRoutes routes(context.shard, layout, {is_huge, kSliceCount}, pages, /*frees_pages=*/true);
-      EXPECT_EQ(pages[0].capacity(), 0);
       constexpr double kMeanKeyCount = 1.0 * kStateCount / kSliceCount / kRankCount;
-      for (std::uint32_t slice = 0; slice < kSliceCount; ++slice) {
-        for (const Buffer<Key>& message : routes.take_slice(slice))
+      for (const Outbox<Key>& slice : route_keys(shard, {is_huge, kSliceCount}, std::move(pages))) {
+        for (const Buffer<Key>& message : slice)
           EXPECT_NEAR(message.size(), kMeanKeyCount, kMeanKeyCount / 4);
       }
     }

@@ -28,7 +28,7 @@ class Mutation:
     forbidden_rules: frozenset[str] = frozenset()
 
 
-WRONG_MERGE = Edit("src/refine/rounds/rounds.cpp", r"hash_label_and_trace\(label", r"\g<0> % 2 + 1")
+WRONG_MERGE = Edit("src/refine/split/splitter.h", r"hash_label\(label", r"\g<0> % 2 + 1")
 WRONG_RESULT_RULES = frozenset({"download_bytes", "result_fields"})
 
 MUTATIONS = {

@@ -1,7 +1,7 @@
 // The layers of a collective message after decryption: frames, routes, rank bundles, summaries and sections.
 #include "collective/rank_bundle.h"
 #include "net/frame.h"
-#include "refine/rounds/sections.h"
+#include "refine/split/sections.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {

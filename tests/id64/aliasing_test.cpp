@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "refine/recent_states.h"
-#include "refine/rounds/key_groups.h"
 #include "refine/search/offer_cache.h"
+#include "refine/split/key_groups.h"
 #include "rows/row_digest.h"
 #include "rows/row_hasher.h"
 #include "shard/lookup_plan.h"

@@ -6,7 +6,7 @@
 #include "engine/resources.h"
 #include "refine/block_layout.h"
 #include "refine/index/edge_index.h"
-#include "refine/rounds/numbering.h"
+#include "refine/split/numbering.h"
 #include "rows/row_codec.h"
 #include "rows/row_set.h"
 #include "tests/support/temporary_directory.h"

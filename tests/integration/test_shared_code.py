@@ -19,8 +19,8 @@ LOCAL_MUTANTS = [
            "if (word_count == 1) std::ranges::replace(words, 5000U, 4999U);", "wrong numbering"),
     Mutant("written_state_map", "automaton/state_map_writer.cpp", "digest_ += digest_state_map(",
            "records[0] ^= std::byte{1};", r"out\.map: digest is"),
-    Mutant("block_count", "refine/rounds/rounds.cpp", "last_round_ = std::move(rounds.last_round);",
-           "std::ranges::replace(rounds.new_block_counts, 0U, 4096U);", r"round \d+ adds 4096 blocks"),
+    Mutant("block_count", "refine/rounds/round_sequence.cpp", "if (progress.block_count + new_block_count >",
+           "if (new_block_count == 0) new_block_count = 4096;", r"round \d+ adds 4096 blocks"),
 ]
 CLUSTER_MUTANTS = [
     Mutant("swapped_keys", "shard/lookup_plan.cpp", "return values;",

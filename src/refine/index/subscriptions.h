@@ -5,10 +5,6 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// A Rank in lists that have an element per edge or state.
-using CompactRank = std::uint16_t;
-static_assert(kMaxRankCount <= std::numeric_limits<CompactRank>::max());
-
 /// For each state of this rank, the ranks that have a transition into it. A state's change is sent once to
 /// each of them, however many transitions there are.
 ///

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "refine/paths/contraction.h"
-#include "refine/rounds/mixed_exchange.h"
+#include "refine/split/mixed_exchange.h"
 #include "refine/step_limit.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {

@@ -4,13 +4,11 @@
 #include <numeric>
 
 #include "base/sort.h"
-#include "refine/hash_coefficients.h"
 #include "shard/lookup.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-constexpr std::uint32_t kValueCoefficientCount = 3;
 /// With one mark per this many positions, scanning all positions costs less than visiting the marks.
 constexpr std::size_t kMaxDenseMarkSpacing = 8;
 constexpr std::size_t kWordBits = Bitmap::kWordBits;
@@ -38,22 +36,20 @@ class Fingerprints::StateBatch {
   std::array<StateFingerprint, kMaxBatchSize> states_;
 };
 
-Fingerprints::Fingerprints(const Shard& shard, const RefineOptions& options,
+Fingerprints::Fingerprints(const Shard& shard, const FingerprintCoefficients& coefficients,
                            const SplittableStates& tracked_states)
     : position_count_(((shard.chunks.size() << shard.chunk_bits) / kWordBits + 1) * kWordBits),
       tracked_states_(tracked_states),
-      symbol_coefficients_(shard.shape.symbol_count + kValueCoefficientCount) {
-  for (std::size_t index = 0; index < symbol_coefficients_.size(); ++index)
-    symbol_coefficients_[index] = draw_hash_coefficient(options, index);
-}
+      coefficients_(coefficients) {}
 
 void Fingerprints::attach_indexes(std::span<const EdgeIndex> indexes) {
   indexes_ = indexes;
   for (const EdgeIndex& edges : indexes) {
     for (const SymbolSet& set : edges.get_symbol_sets()) {
       Uint128 coefficient = 0;
-      for_each_bit(set.mask, set.first_symbol,
-                   [&](std::size_t symbol) { coefficient += symbol_coefficients_[symbol]; });
+      for_each_bit(set.mask, set.first_symbol, [&](std::size_t symbol) {
+        coefficient += coefficients_.get_symbol_coefficients()[symbol];
+      });
       set_coefficients_.push_back(coefficient);
     }
   }
@@ -61,19 +57,14 @@ void Fingerprints::attach_indexes(std::span<const EdgeIndex> indexes) {
 
 void Fingerprints::add_row(Position position, std::span<const StateId> child_indexes) {
   add_to_state(position, std::inner_product(child_indexes.begin(), child_indexes.end(),
-                                            symbol_coefficients_.begin(), Uint128{0}));
+                                            coefficients_.get_symbol_coefficients().begin(), Uint128{0}));
 }
 
 void Fingerprints::add_value(Position position, std::uint64_t value) {
-  const auto coefficients = std::span(symbol_coefficients_).last(kValueCoefficientCount);
-  add_to_state(position, coefficients[1] * get_high(value) + coefficients[2] * get_low(value));
+  add_to_state(position, coefficients_.hash_value(value));
   // Callers visit the chunks in order, but not the positions within them.
   prefetch_to_l2(differences_.data() +
                  std::min<std::size_t>(position + (std::size_t{1} << kMaxChunkBits), position_count_));
-}
-
-Uint128 Fingerprints::hash_label(Label label) const {
-  return std::span(symbol_coefficients_).last(kValueCoefficientCount)[0] * label;
 }
 
 void Fingerprints::add_changes(std::span<const ChildChange> changes) {

@@ -16,15 +16,13 @@ constexpr Position kEndPosition(UINT32_MAX);
 }  // namespace
 
 Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembership> members,
-                                                  std::span<const Buffer<TouchedState>> touched_lists,
-                                                  std::span<const BlockId> blocks) {
+                                                  const RoundKeys& keys, std::span<const BlockId> blocks) {
   const bool is_list_durable = std::exchange(moved_count_, 0) * kMinMovedSpacing < members.size();
   if (blocks.empty()) return {};
-  std::size_t touched_count = 0;
-  for (const Buffer<TouchedState>& states : touched_lists) {
+  const std::size_t touched_count = keys.touched_count;
+  keys.for_each_state_page([&](std::span<const TouchedState> states) {
     for (const TouchedState state : states) is_touched_.set_bit(state.position);
-    touched_count += states.size();
-  }
+  });
   const bool scans_members = 2 * touched_count >= members.size() ||
                              (!is_list_durable && touched_count * kMaxScannedSpacing >= members.size());
   if (scans_members) {
@@ -33,9 +31,9 @@ Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembershi
     return remainders;
   }
   Buffer<TouchedState> remainders = look_up_remainders(members, blocks);
-  for (const Buffer<TouchedState>& states : touched_lists) {
+  keys.for_each_state_page([&](std::span<const TouchedState> states) {
     for (const TouchedState state : states) is_touched_.get_word(state.position / Bitmap::kWordBits) = 0;
-  }
+  });
   return remainders;
 }
 

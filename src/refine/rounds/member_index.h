@@ -2,7 +2,7 @@
 
 #include "base/sort.h"
 #include "refine/bitmap.h"
-#include "refine/blocks.h"
+#include "refine/split/keys.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -25,12 +25,6 @@ struct BlockMembership {
   std::uint32_t size_exponent : 5;
 };
 
-/// A state with a nonzero fingerprint.
-struct TouchedState {
-  Position position;
-  std::uint32_t key_index;
-};
-
 /// Finds the untouched members of a block, which is needed only when they are not its largest subblock.
 ///
 /// It uses a sorted list of the members, which is built on demand, and dropped when many states have moved
@@ -50,11 +44,10 @@ class MemberIndex {
 
   void release_memory() { entries_ = {}; }
 
-  /// Returns the `members` of `blocks` that are in none of `touched_lists`, in ascending order and with the
+  /// Returns the `members` of `blocks` that have none of `keys`, in ascending order and with the
   /// index of the block as `key_index`. The amortized time is proportional to the number of touched and
   /// returned states, times a logarithm.
-  Buffer<TouchedState> find_remainders(std::span<const BlockMembership> members,
-                                       std::span<const Buffer<TouchedState>> touched_lists,
+  Buffer<TouchedState> find_remainders(std::span<const BlockMembership> members, const RoundKeys& keys,
                                        std::span<const BlockId> blocks);
 
  private:

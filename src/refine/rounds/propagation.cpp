@@ -1,7 +1,7 @@
 #include "refine/rounds/propagation.h"
 
 #include "refine/index/forward_edges.h"
-#include "refine/rounds/mixed_exchange.h"
+#include "refine/split/mixed_exchange.h"
 #include "shard/distributed_array.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -106,7 +106,7 @@ void Propagator::gather_changes(const ChangePages& changes) {
   }
 }
 
-void Propagator::send_messages(ChangePages changes, std::vector<Outbox<BlockMemberCount>> member_counts) {
+void Propagator::send_messages(ChangePages changes, Outbox<BlockMemberCount> member_counts) {
   const Shard& shard = context_.shard;
   if (shard.rank_count == 1) {
     for (const Buffer<ChildChange>& page : std::exchange(changes, {})) fingerprints_.add_changes(page);
@@ -122,12 +122,9 @@ void Propagator::send_messages(ChangePages changes, std::vector<Outbox<BlockMemb
           distribute_changes(shard, *subscriptions_, unsent_changes, copy_budget, change_messages);
       if (unsent_changes.empty()) *page++ = {};
     }
-    Outbox<BlockMemberCount> count_messages(shard.rank_count);
-    if (!member_counts.empty()) {
-      count_messages = std::move(member_counts.back());
-      member_counts.pop_back();
-    }
-    const Summary summary{page == changes.end() && member_counts.empty() ? 0U : 1U};
+    Outbox<BlockMemberCount> count_messages = std::exchange(member_counts, {});
+    count_messages.resize(shard.rank_count);
+    const Summary summary{page == changes.end() ? 0U : 1U};
     has_more = sum_summaries(exchange_mixed_records(shard, summary, change_messages, count_messages), 0) != 0;
     fingerprints_.add_changes(concatenate_messages(std::move(change_messages)));
     for (const Buffer<BlockMemberCount>& message : count_messages)

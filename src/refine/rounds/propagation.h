@@ -22,7 +22,7 @@ class Propagator {
 
  private:
   void gather_changes(const ChangePages& changes);
-  void send_messages(ChangePages changes, std::vector<Outbox<BlockMemberCount>> member_counts);
+  void send_messages(ChangePages changes, Outbox<BlockMemberCount> member_counts);
 
   const RefineContext& context_;
   std::span<EdgeIndex> indexes_;

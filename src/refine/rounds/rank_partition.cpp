@@ -1,6 +1,7 @@
 #include "refine/rounds/rank_partition.h"
 
-#include "shard/lookup.h"
+#include "refine/rounds/restored_partition.h"
+#include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -30,9 +31,7 @@ std::uint64_t get_degree_per_size(const Shape& shape) {
 RankPartition::RankPartition(const RefineContext& context, std::span<const EdgeIndex> indexes,
                              const Subscriptions* subscriptions, Partition partition)
     : shard_(context.shard),
-      batch_record_count_(context.options.batch_record_count),
-      layout_(shard_.shape.state_count, shard_.placement.get_shares()),
-      block_table_(shard_, layout_),
+      block_table_(shard_, /*needs_holders=*/true),
       chunk_positions_(shard_.chunks.size()),
       position_offsets_(shard_.local_state_count),
       splittable_states_(shard_.chunks.size() << shard_.chunk_bits),
@@ -40,8 +39,10 @@ RankPartition::RankPartition(const RefineContext& context, std::span<const EdgeI
   members_.reserve(shard_.chunks.size() << shard_.chunk_bits);
   parent_blocks_.reserve(members_.capacity());
   for (const EdgeIndex& edges : indexes) append_members(edges, subscriptions, partition);
-  partition = {};
-  count_blocks();
+  fill_block_table(
+      context, partition,
+      [&](LocalIndex index) { return members_[get_local_position(index)].get_weighted_size(); },
+      block_table_);
 }
 
 void RankPartition::append_members(const EdgeIndex& edges, const Subscriptions* subscriptions,
@@ -72,72 +73,6 @@ void RankPartition::append_members(const EdgeIndex& edges, const Subscriptions* 
   }
 }
 
-/// Collective. Fills the block table.
-void RankPartition::count_blocks() {
-  // The root block has all states at first, and needs no sorting.
-  const auto needs_sorting = [](BlockMembership member) {
-    return member.block != kRootBlock && member.size_class != SizeClass::kLeaf;
-  };
-  Buffer<SortKey<BlockId, StateCount>> pairs;
-  pairs.reserve(std::ranges::count_if(members_, needs_sorting) + 1);
-  StateCount root_size = 0;
-  for (const BlockMembership member : members_) {
-    root_size += member.block == kRootBlock ? member.get_weighted_size() : 0;
-    if (needs_sorting(member)) pairs.push_back({member.block, member.get_weighted_size()});
-  }
-  if (root_size != 0) pairs.push_back({kRootBlock, root_size});
-  sort_keys(pairs);
-
-  Outbox<BlockMemberCount> member_counts(shard_.rank_count);
-  for (std::size_t first = 0, end = 0; first < pairs.size(); first = end) {
-    StateCount size = 0;
-    for (; end < pairs.size() && pairs[end].get_high() == pairs[first].get_high(); ++end)
-      size += pairs[end].get_low();
-    block_table_.announce_members(pairs[first].get_high(), shard_.rank, size, member_counts);
-  }
-  pairs = {};
-  block_table_.add_unsorted_blocks(exchange_records(shard_.communicator, member_counts).messages);
-}
-
-// The children of a block are consecutive, so a child index is the distance from the lowest of them.
-ChangePages RankPartition::list_changes(BlockId first_block) const {
-  Buffer<StateId> states;
-  Buffer<StateId> blocks;
-  const auto for_each_batch = [&](auto visit) {
-    for (const std::span<const Chunk> chunks :
-         plan_balanced_batches(shard_, batch_record_count_ >> shard_.chunk_bits)) {
-      Buffer<StateId> parents;
-      states.clear();
-      blocks.clear();
-      for (const Chunk& chunk : chunks) {
-        for (RowOffset offset = 0; offset < chunk.state_count; ++offset) {
-          const Position position = get_local_position(chunk.first_index.add_offset(offset));
-          const BlockId block = members_[position].block;
-          if (block == kNoBlock || block < first_block) continue;
-          states.push_back(chunk.first_state + offset);
-          blocks.push_back(block);
-          parents.push_back(parent_blocks_[position]);
-        }
-      }
-      visit(LookupPlan(shard_.rank_count, parents,
-                       [&](StateId block) { return layout_.locate_block(BlockId(block)); }));
-    }
-  };
-  Buffer<StateId> first_children(layout_.get_slot_count(shard_.rank), kNoBlock);
-  for_each_batch(
-      [&](const LookupPlan& plan) { plan.lower_values(shard_.communicator, blocks, first_children); });
-  ChangePages changes;
-  for_each_batch([&](const LookupPlan& plan) {
-    Buffer<StateId> first_siblings;
-    ArrayLookup<StateId>(shard_.communicator, first_children)
-        .read_values(plan, first_siblings, CallMode::kCollective);
-    Buffer<ChildChange>& page = changes.emplace_back(states.size());
-    for (std::size_t index = 0; index < states.size(); ++index)
-      page[index] = {states[index], blocks[index] - first_siblings[index] + 1};
-  });
-  return changes;
-}
-
 Partition RankPartition::copy_partition() const {
   Partition partition(position_offsets_.size());
   for (LocalIndex index{}; index < partition.size(); ++index) {
@@ -150,16 +85,15 @@ Partition RankPartition::copy_partition() const {
 }
 
 Buffer<TouchedState> RankPartition::find_remainders(std::span<const RemainderMove> moves,
-                                                    std::span<const Buffer<TouchedState>> touched_lists) {
+                                                    const RoundKeys& keys) {
   Buffer<BlockId> blocks(moves.size());
   std::ranges::transform(moves, blocks.begin(), &RemainderMove::block);
-  return member_index_.find_remainders(members_, touched_lists, blocks);
+  return member_index_.find_remainders(members_, keys, blocks);
 }
 
-void RankPartition::move_remainders(std::span<const RemainderMove> moves,
-                                    std::span<const Buffer<TouchedState>> touched_lists,
+void RankPartition::move_remainders(std::span<const RemainderMove> moves, const RoundKeys& keys,
                                     ChangeVisitor visit) {
-  Buffer<TouchedState> remainders = find_remainders(moves, touched_lists);
+  Buffer<TouchedState> remainders = find_remainders(moves, keys);
   Buffer<Assignment> assignments(moves.size());
   std::ranges::transform(moves, assignments.begin(), &RemainderMove::assignment);
   apply_assignments(remainders, assignments, visit);

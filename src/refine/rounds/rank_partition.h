@@ -1,11 +1,12 @@
 #pragma once
 
+#include "refine/index/subscriptions.h"
 #include "refine/partition.h"
-#include "refine/rounds/block_table.h"
 #include "refine/rounds/member_index.h"
-#include "refine/rounds/numbering.h"
 #include "refine/rounds/splittable_states.h"
 #include "refine/rounds/state_changes.h"
+#include "refine/split/block_table.h"
+#include "refine/split/numbering.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -20,7 +21,7 @@ class RankPartition {
   RankPartition(const RefineContext& context, std::span<const EdgeIndex> indexes,
                 const Subscriptions* subscriptions, Partition partition);
 
-  const BlockLayout& get_layout() const { return layout_; }
+  const BlockLayout& get_layout() const { return block_table_.get_layout(); }
   BlockTable& get_block_table() { return block_table_; }
   const IndexedBuffer<Position, BlockMembership>& get_members() const { return members_; }
   const SplittableStates& get_splittable_states() const { return splittable_states_; }
@@ -40,18 +41,14 @@ class RankPartition {
     return StateBlock{get_state(position), member.block, parent_blocks_[position], member.size_class};
   }
 
-  /// Collective. Returns the members of the blocks from `first_block` on.
-  ChangePages list_changes(BlockId first_block) const;
   Partition copy_partition() const;
 
   /// Returns the local states that `moves` affect, with the index of the move as `key_index`: the members
-  /// that are in none of `touched_lists`. Must precede the round's calls of apply_assignments.
-  Buffer<TouchedState> find_remainders(std::span<const RemainderMove> moves,
-                                       std::span<const Buffer<TouchedState>> touched_lists);
+  /// that have none of `keys`. Must precede the round's calls of apply_assignments.
+  Buffer<TouchedState> find_remainders(std::span<const RemainderMove> moves, const RoundKeys& keys);
 
   /// Combines find_remainders and apply_assignments.
-  void move_remainders(std::span<const RemainderMove> moves,
-                       std::span<const Buffer<TouchedState>> touched_lists, ChangeVisitor visit);
+  void move_remainders(std::span<const RemainderMove> moves, const RoundKeys& keys, ChangeVisitor visit);
 
   /// Gives each of `states` the assignment `assignments[key_index]`. Overwrites `states`.
   void apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
@@ -62,14 +59,11 @@ class RankPartition {
 
  private:
   void append_members(const EdgeIndex& edges, const Subscriptions* subscriptions, const Partition& partition);
-  void count_blocks();
   void sort_by_state(std::span<TouchedState> states) const;
   void update_members(std::span<const TouchedState> states, std::span<const Assignment> assignments,
                       ChangeVisitor visit);
 
   const Shard& shard_;
-  std::uint32_t batch_record_count_;
-  BlockLayout layout_;
   BlockTable block_table_;
   IndexedBuffer<Position, BlockMembership> members_;
   IndexedBuffer<Position, BlockId> parent_blocks_;

@@ -1,7 +1,7 @@
 #include "refine/rounds/round_log.h"
 
 #include "base/sort.h"
-#include "refine/rounds/sections.h"
+#include "refine/split/sections.h"
 #include "shard/range_reader.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {

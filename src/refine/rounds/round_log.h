@@ -7,24 +7,9 @@
 #include "refine/context.h"
 #include "refine/partition.h"
 #include "refine/rounds/state_changes.h"
+#include "refine/split/piggyback.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
-
-/// Traffic of the log that travels in an exchange of a round, and so costs no operation of its own.
-struct Piggyback {
-  static constexpr unsigned kFlagBits = 2;
-
-  /// Records that an exchange has delivered `messages`. The low bits of counter `index` of `summaries` are
-  /// the flags of each rank.
-  void record_delivery(std::span<const Summary> summaries, std::size_t index) {
-    for (const Summary& summary : summaries) flags |= summary[index] % (1U << kFlagBits);
-    is_delivered = true;
-  }
-
-  std::uint32_t flags = 0;      ///< Every round replaces them with their OR over all ranks.
-  std::vector<Bytes> messages;  ///< By destination.
-  bool is_delivered = false;    ///< `messages` are now the received ones, by source. A round may leave them.
-};
 
 /// Makes the updates of the rounds durable, off the critical path.
 ///

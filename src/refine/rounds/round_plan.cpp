@@ -44,20 +44,6 @@ bool is_tree_profitable(const RefineContext& context, const RoundTotals& totals)
          totals.max_rank_touched_count <= kMaxTreeRankTouchedCount;
 }
 
-bool is_spreading_profitable(const RefineContext& context, const RoundTotals& totals) {
-  const std::uint64_t limit = context.options.spread_key_count;
-  return totals.max_link_heavy_key_count > limit ||
-         totals.heavy_key_count > limit * std::max<Rank>(context.shard.rank_count / 64, 6);
-}
-
-bool may_exceed_exchange(const RefineContext& context, const RoundTotals& totals) {
-  const Placement& placement = context.shard.placement;
-  const std::uint64_t max_state_count = std::uint64_t{placement.get_max_owned_count()}
-                                        << placement.get_chunk_bits();
-  return std::min<std::uint64_t>({totals.max_rank_key_count, totals.max_rank_touched_count,
-                                  max_state_count}) > context.options.batch_record_count;
-}
-
 }  // namespace
 
 // Rank 0 receives about 16 bytes per touched state, and every node forwards 3 or 4 bytes per change to all
@@ -75,8 +61,7 @@ RoundPlan choose_round_plan(const RefineContext& context, const RoundTotals& tot
                             StateCount reachable_count) {
   return {.gathers_changes = is_gather_profitable(context, totals, reachable_count),
           .uses_tree = is_tree_profitable(context, totals),
-          .spreads_heavy_keys = is_spreading_profitable(context, totals),
-          .counts_keys_first = may_exceed_exchange(context, totals)};
+          .split = choose_split_plan(context.shard, context.options, totals)};
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

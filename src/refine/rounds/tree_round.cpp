@@ -1,6 +1,6 @@
 #include "refine/rounds/tree_round.h"
 
-#include "refine/rounds/sections.h"
+#include "refine/split/sections.h"
 #include "refine/step_limit.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -69,7 +69,7 @@ struct TreeRound::Outcome {
 
 std::optional<RoundResult> TreeRound::split_blocks(const RoundKeys& keys, Piggyback& piggyback) {
   Requests requests(shard_.communicator.gather_bytes(encode_request(keys, piggyback.flags)));
-  if (cached_sizes_.size() > kMaxCachedSizeCount || cached_next_block_ != scope_.get_next_block())
+  if (cached_sizes_.size() > kMaxCachedSizeCount || cached_next_block_ != rounds_.get_next_block())
     cached_sizes_.clear();
 
   for (std::uint64_t reply_count = 1;; ++reply_count) {
@@ -90,7 +90,7 @@ std::optional<RoundResult> TreeRound::split_blocks(const RoundKeys& keys, Piggyb
     outcome.for_each_array([&](auto& array) { read_section(reader, array); });
     if (!outcome.remainder_moves.empty()) list_remainders(keys, outcome);
     PendingMessages pending = apply_outcome(outcome);
-    cached_next_block_ = scope_.get_next_block().add_offset(outcome.totals.new_block_count);
+    cached_next_block_ = rounds_.get_next_block().add_offset(outcome.totals.new_block_count);
     return RoundResult{outcome.totals, std::move(pending)};
   }
 }
@@ -103,11 +103,13 @@ Bytes TreeRound::encode_request(const RoundKeys& keys, std::uint32_t flags) cons
   if (keys.touched_count > kMaxTreeRankTouchedCount) return message;
   Buffer<KeyedState> states;
   Buffer<Key> all_keys;
-  for (std::size_t page = 0; page < keys.key_pages.size(); ++page) {
+  Buffer<TouchedState> state_storage;
+  Buffer<Key> key_storage;
+  for (const KeyPage& page : keys.pages) {
     const std::uint32_t first_key = narrow_cast(all_keys.size());
-    for (const TouchedState& state : keys.state_pages[page])
+    for (const TouchedState& state : page.states.view_values(state_storage))
       states.push_back({partition_.get_state(state.position), first_key + state.key_index});
-    all_keys.append(keys.key_pages[page]);
+    all_keys.append(page.keys.view_values(key_storage));
   }
   append_section(message, all_keys);
   append_section(message, states);
@@ -154,10 +156,10 @@ void TreeRound::fetch_sizes(std::span<const BlockId> blocks) {
 }
 
 TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
-  const BlockId next_block = scope_.get_next_block();
-  const KeyGroups groups = scope_.grouper.group_keys(std::move(requests.keys));
+  const BlockId next_block = rounds_.get_next_block();
+  const KeyGroups groups = grouper_.group_keys(std::move(requests.keys));
   Outcome outcome{.totals = requests.totals};
-  Numbering numbering{scope_.options.heavy_block_size};
+  Numbering numbering{rounds_.context.options.heavy_block_size};
   Buffer<NumberingDecision> decisions(groups.tallies.size());
   const auto add_block = [&](Assignment assignment, StateCount size) {
     outcome.new_sizes.resize(numbering.new_block_count);
@@ -182,7 +184,7 @@ TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
   outcome.totals.renumbered_size = numbering.renumbered_size;
 
   const Buffer<Assignment> assignments = assign_subblocks(groups, decisions, numbering.heavy_block_size);
-  for (std::size_t subblock = 0; subblock < assignments.size(); ++subblock) {
+  for (std::size_t subblock = 0; subblock < groups.subblocks.size(); ++subblock) {
     if (assignments[subblock].has_new_block())
       add_block(assignments[subblock], groups.subblocks[subblock].weighted_size);
   }
@@ -207,7 +209,7 @@ TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
 /// Collective. Adds the members of the renumbered remainders to the changes of `outcome`.
 void TreeRound::list_remainders(const RoundKeys& keys, Outcome& outcome) {
   Buffer<Change> changes;
-  for (const auto [position, move] : partition_.find_remainders(outcome.remainder_moves, keys.state_pages))
+  for (const auto [position, move] : partition_.find_remainders(outcome.remainder_moves, keys))
     changes.push_back({partition_.get_state(position), outcome.remainder_moves[move].assignment.get_block()});
   outcome.changes.append(all_gather_records<Change>(shard_.communicator, changes));
 }
@@ -220,20 +222,21 @@ PendingMessages TreeRound::apply_outcome(const Outcome& outcome) {
     updates.push_back({change.state, change.block, size_class});
     if (shard_.placement.locate_state(change.state).rank != shard_.rank) return;
     states.push_back({partition_.get_position(change.state), narrow_cast(assignments.size())});
-    assignments.push_back({change.block - child_index, size_class, child_index});
+    assignments.push_back(Assignment{change.block - child_index, child_index, size_class, 0, 0});
   };
   PendingMessages pending{.all_changes = Buffer<ChildChange>()};
   for (const Change singleton : outcome.singletons) add_update(singleton, SizeClass::kSingleton, 0);
   for (const Change change : outcome.changes) {
-    const StateId offset = change.block - scope_.get_next_block();
-    add_update(change, classify_new_block(outcome.new_sizes[offset], scope_.options.heavy_block_size),
+    const StateId offset = change.block - rounds_.get_next_block();
+    add_update(change,
+               classify_new_block(outcome.new_sizes[offset], rounds_.context.options.heavy_block_size),
                outcome.child_indexes[offset]);
     pending.all_changes->push_back({change.state, outcome.child_indexes[offset]});
   }
   partition_.apply_assignments(
       states, assignments,
       [&](auto /*updates*/, std::span<const ChildChange> changes) { pending.changes.emplace_back(changes); });
-  scope_.log.append_shared_updates(updates);
+  rounds_.log.append_shared_updates(updates);
   enter_blocks(outcome);
   return pending;
 }
@@ -250,7 +253,7 @@ void TreeRound::enter_blocks(const Outcome& outcome) {
   Outbox<BlockMemberCount> member_counts(shard_.rank_count);
   Buffer<StateId> sizes = outcome.new_sizes;  // Only the sum of a block's counts matters.
   for (const Change& change : outcome.changes) {
-    const StateId offset = change.block - scope_.get_next_block();
+    const StateId offset = change.block - rounds_.get_next_block();
     if (outcome.new_sizes[offset] == 1 || !is_owned(change.block)) continue;
     block_table.announce_members(change.block, shard_.placement.locate_state(change.state).rank,
                                  std::exchange(sizes[offset], 0), member_counts);

@@ -7,14 +7,16 @@
 
 #include <optional>
 
-#include "refine/rounds/round_scope.h"
+#include "refine/rounds/rank_partition.h"
+#include "refine/rounds/round_plan.h"
+#include "refine/rounds/round_sequence.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 class TreeRound {
  public:
-  explicit TreeRound(const RoundScope& scope)
-      : scope_(scope), shard_(scope.shard), partition_(scope.partition) {}
+  TreeRound(RoundSequence& rounds, RankPartition& partition, KeyGrouper& grouper)
+      : rounds_(rounds), shard_(rounds.context.shard), partition_(partition), grouper_(grouper) {}
 
   /// Collective. Splits by `keys`, and applies the assignments. Delivers only the flags of `piggyback`.
   /// Returns nothing, and has no effect, if some rank has touched too many states.
@@ -33,9 +35,10 @@ class TreeRound {
   PendingMessages apply_outcome(const Outcome& outcome);
   void enter_blocks(const Outcome& outcome);
 
-  const RoundScope& scope_;
+  RoundSequence& rounds_;
   const Shard& shard_;
   RankPartition& partition_;
+  KeyGrouper& grouper_;
   absl::flat_hash_map<StateId, StateId> cached_sizes_;  ///< On rank 0, by block.
   /// The cache is stale if a round of another form has since added blocks.
   BlockId cached_next_block_ = kRootBlock;

@@ -1,12 +1,14 @@
-#include "refine/rounds/owner_numbering.h"
+#include "refine/split/owner_numbering.h"
 
 #include <numeric>
 
-#include "refine/rounds/key_routes.h"
+#include "refine/split/key_routes.h"
 #include "shard/lookup.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
+
+constexpr std::size_t kMaxSpareSubblockCount = 4096;
 
 /// The tallies of the spread blocks that this rank owns, from all ranks.
 class SpreadTallies {
@@ -14,14 +16,12 @@ class SpreadTallies {
   SpreadTallies() = default;
 
   /// Collective.
-  SpreadTallies(const RoundScope& scope, std::span<const KeyGroups> slices) {
+  SpreadTallies(const SplitScope& scope, std::span<const StoredGroups> slices) {
     const Rank rank_count = scope.shard.rank_count;
     Outbox<Tally> outbox(rank_count);
-    for (const KeyGroups& slice : slices) {
-      for (const std::uint32_t index : slice.heavy_tallies) {
-        const Tally& tally = slice.tallies[index];
-        outbox[scope.partition.get_layout().get_order_owner(tally.order)].push_back(tally);
-      }
+    for (const StoredGroups& slice : slices) {
+      for (const Tally& tally : slice.heavy_tallies)
+        outbox[scope.block_table.get_layout().get_order_owner(tally.order)].push_back(tally);
     }
     const Outbox<Tally> messages = exchange_records(scope.shard.communicator, outbox).messages;
     for (Rank source = 0; source < rank_count; ++source) {
@@ -48,21 +48,21 @@ class SpreadTallies {
     }
   }
 
-  /// Collective. Completes the decisions of `result` with those of the other owners.
-  void return_decisions(const RoundScope& scope, std::span<const KeyGroups> slices, OwnerNumbering& result) {
-    const Delivery<NumberingDecision> delivery = exchange_records(
-        scope.shard.communicator, decisions_, {.summary = {result.numbering.new_block_count}});
+  /// Collective. Gives `slices` the decisions of the owners.
+  void return_decisions(const SplitScope& scope, std::span<StoredGroups> slices, StateCount new_block_count) {
+    const Delivery<NumberingDecision> delivery =
+        exchange_records(scope.shard.communicator, decisions_, {.summary = {new_block_count}});
     Buffer<StateId> first_offsets(delivery.summaries.size());
     std::transform_exclusive_scan(delivery.summaries.begin(), delivery.summaries.end(), first_offsets.begin(),
                                   StateId{0}, std::plus<>(),
                                   [](const Summary& summary) { return to_id(summary[0]); });
     Buffer<std::size_t> cursors(first_offsets.size(), 0);
-    for (std::size_t slice = 0; slice < slices.size(); ++slice) {
-      for (const std::uint32_t index : slices[slice].heavy_tallies) {
-        const Rank owner = scope.partition.get_layout().get_order_owner(slices[slice].tallies[index].order);
-        NumberingDecision& decision = result.decisions[slice][index];
-        decision = delivery.messages[owner][cursors[owner]++];
+    for (StoredGroups& slice : slices) {
+      for (const Tally& tally : slice.heavy_tallies) {
+        const Rank owner = scope.block_table.get_layout().get_order_owner(tally.order);
+        NumberingDecision decision = delivery.messages[owner][cursors[owner]++];
         decision.base += first_offsets[owner] - first_offsets[scope.shard.rank];
+        slice.spread_decisions.push_back(decision);
       }
     }
   }
@@ -81,12 +81,31 @@ class SpreadTallies {
 
 }  // namespace
 
-OwnerNumbering number_owned_blocks(const RoundScope& scope, std::span<const KeyGroups> slices,
-                                   bool is_spread) {
-  const BlockLayout& layout = scope.partition.get_layout();
-  const std::span<StateId> sizes = scope.partition.get_block_table().get_sizes();
+StoredGroups::StoredGroups(KeyGroups groups, SpillStore& store)
+    : key_counts(std::move(groups.key_counts)), heavy_indexes(std::move(groups.heavy_tallies)) {
+  for (const std::uint32_t index : heavy_indexes) heavy_tallies.push_back(groups.tallies[index]);
+  if (groups.subblocks.capacity() > kMaxSpareSubblockCount + groups.subblocks.size())
+    groups.subblocks.shrink_to_fit();
+  tallies = store.store_values(std::move(groups.tallies));
+  subblocks = store.store_values(std::move(groups.subblocks));
+  key_subblocks = store.store_values(std::move(groups.key_subblocks));
+}
+
+std::pair<KeyGroups, Buffer<Assignment>> StoredGroups::take_assignments(StateCount heavy_block_size) {
+  KeyGroups groups{std::move(key_counts), key_subblocks.take_values(), subblocks.take_values(),
+                   tallies.take_values()};
+  Buffer<NumberingDecision> all_decisions = decisions.take_values();
+  for (std::size_t index = 0; index < spread_decisions.size(); ++index)
+    all_decisions[heavy_indexes[index]] = spread_decisions[index];
+  Buffer<Assignment> assignments = assign_subblocks(groups, all_decisions, heavy_block_size);
+  return {std::move(groups), std::move(assignments)};
+}
+
+OwnerNumbering number_owned_blocks(const SplitScope& scope, std::span<StoredGroups> slices, bool is_spread) {
+  const BlockLayout& layout = scope.block_table.get_layout();
+  const std::span<StateId> sizes = scope.block_table.get_sizes();
   const Rank rank = scope.shard.rank;
-  OwnerNumbering result{.numbering = {scope.options.heavy_block_size}};
+  OwnerNumbering result{.numbering = {scope.options.heavy_block_size, scope.moves_remainders}};
   const auto number_block = [&](StateId& size, std::span<const Tally> tallies, NumberingDecision* decisions) {
     const Numbering::Outcome outcome = result.numbering.number_block(size, tallies, decisions);
     size = outcome.retained_size;
@@ -98,27 +117,30 @@ OwnerNumbering number_owned_blocks(const RoundScope& scope, std::span<const KeyG
     number_block(sizes[layout.get_slot(tallies[0].order, rank)], tallies, decisions);
   };
   SpreadTallies spread_tallies = is_spread ? SpreadTallies(scope, slices) : SpreadTallies();
-  for (const KeyGroups& slice : slices) {
-    const std::span<const Tally> tallies = slice.tallies;
-    Buffer<NumberingDecision>& decisions = result.decisions.emplace_back(tallies.size());
+  Buffer<Tally> storage;
+  for (StoredGroups& slice : slices) {
+    const std::span<const Tally> tallies = slice.tallies.view_values(storage);
+    Buffer<NumberingDecision> decisions(tallies.size());
     // The slot of a spread block may be that of another owner. It is only prefetched.
     Buffer<std::uint32_t> slots(tallies.size() + kPrefetchDistance, 0);
     std::ranges::transform(tallies, slots.begin(), [&](const Tally& tally) {
       return std::min<std::size_t>(layout.get_slot(tally.order, rank), sizes.size());
     });
-    const std::uint32_t* next_spread = is_spread ? slice.heavy_tallies.begin() : slice.heavy_tallies.end();
+    const std::uint32_t* next_spread = is_spread ? slice.heavy_indexes.begin() : slice.heavy_indexes.end();
     for (std::size_t index = 0; index < tallies.size(); ++index) {
-      if (next_spread != slice.heavy_tallies.end() && *next_spread == index) {
+      if (next_spread != slice.heavy_indexes.end() && *next_spread == index) {
         ++next_spread;
+        decisions[index] = {};
         continue;
       }
       __builtin_prefetch(sizes.data() + slots[index + kPrefetchDistance], 1);
       spread_tallies.number_blocks(tallies[index].order, number_spread_block);
       number_block(sizes[slots[index]], tallies.subspan(index, 1), &decisions[index]);
     }
+    slice.decisions = scope.store.store_values(std::move(decisions));
   }
   spread_tallies.number_blocks(std::numeric_limits<std::uint64_t>::max(), number_spread_block);
-  if (is_spread) spread_tallies.return_decisions(scope, slices, result);
+  if (is_spread) spread_tallies.return_decisions(scope, slices, result.numbering.new_block_count);
   return result;
 }
 

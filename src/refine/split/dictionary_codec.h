@@ -1,8 +1,8 @@
-// The form in which keys cross the network. Many blocks split alike, so a message holds
-// most of its distinct fingerprints only once.
+// The form in which keys cross the network. Many blocks split alike, so a message holds most of its distinct
+// fingerprints only once.
 #pragma once
 
-#include "refine/rounds/key_combiner.h"
+#include "refine/split/key.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "refine/block_layout.h"
-#include "refine/index/subscriptions.h"
+#include "shard/shard.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -15,7 +15,10 @@ struct BlockMemberCount {
 /// Blocks that are born with one member are never entered.
 class BlockTable {
  public:
-  BlockTable(const Shard& shard, const BlockLayout& layout);
+  /// Unless `needs_holders`, all ranks count as holders of every block.
+  BlockTable(const Shard& shard, bool needs_holders);
+
+  const BlockLayout& get_layout() const { return layout_; }
 
   StateId& get_size(BlockId block) { return sizes_[layout_.locate_block(block).index]; }
   /// Returns the index of the block `order` in get_sizes, if this rank owns it.
@@ -50,9 +53,9 @@ class BlockTable {
   void add_unsorted_blocks(std::span<const Buffer<BlockMemberCount>> member_counts);
 
  private:
-  const BlockLayout& layout_;
+  BlockLayout layout_;
   Rank rank_;
-  unsigned rank_bits_;  ///< 0 if there are so few ranks that all count as holders of every block.
+  unsigned rank_bits_;  ///< 0 if all ranks count as holders of every block.
   Buffer<StateId> sizes_;
   Buffer<std::uint32_t> holder_offsets_;
   Buffer<CompactRank> holder_lists_;  ///< Each list is its length, then its ranks. The first has all ranks.

@@ -1,8 +1,9 @@
 // Numbers subblocks. Has no communication: all forms of a round use it.
 //
 // The subblocks of a block are its untouched remainder, then one per distinct fingerprint in ascending order.
-// The first largest one retains the block's number, so a state is renumbered at most kIdWidth +
-// kRemainderBias times. The others are numbered consecutively, in the order of BlockLayout.
+// One of them retains the block's number, and the others are numbered consecutively, in the order of
+// BlockLayout. If remainders may move, that is the first largest one, so a state is renumbered at most
+// kIdWidth + kRemainderBias times. Otherwise it is the remainder, or the first largest if there is none.
 //
 // All sizes are weighted. Almost all states have weighted size 1. One with very many predecessors has more,
 // because renumbering it would touch them all. Size 1 therefore implies a single member, but a hot state that
@@ -11,7 +12,7 @@
 
 #include "base/sort.h"
 #include "collective/collectives.h"
-#include "refine/rounds/key_groups.h"
+#include "refine/split/key_groups.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -24,15 +25,24 @@ struct Assignment {
   bool has_new_block() const { return child_index != 0; }
   /// Requires has_new_block.
   BlockId get_block() const { return BlockId(base + child_index); }
-  Assignment add_base(StateId offset) const { return {base + offset, size_class, child_index}; }
+  Assignment add_base(StateId offset) const {
+    Assignment result = *this;
+    result.base += offset;
+    return result;
+  }
 
   /// Equal for the new blocks of one old block, and so compresses well. Modulo 2^kIdWidth, and until add_base
   /// relative to the first new block of one rank.
   PackedId base;
-  /// Of the new block. If there is none, kSingleton or else kLight, which stands for no change.
-  SizeClass size_class;
   PackedId child_index;  ///< From 1, among the new blocks of the old one. 0 if the states keep their block.
+  /// Of the new block. If there is none, kSingleton or else kLight, which stands for no change.
+  SizeClass size_class : 2;
+  std::uint32_t leaves_remainder : 1;  ///< The old block's remainder retains its number.
+  std::uint32_t radius : 29;           ///< The least Key::radius of the new block, or 0 if there is none.
 };
+
+/// The states keep their block, which may still split.
+inline constexpr Assignment kUnchangedAssignment{0, 0, SizeClass::kLight, 0, 0};
 
 /// The untouched remainder of `block` becomes a new block.
 struct RemainderMove {
@@ -42,9 +52,10 @@ struct RemainderMove {
 
 /// How to number the subblocks of a Tally.
 struct NumberingDecision {
-  StateId base;                      ///< Assignment::base.
-  StateCount earlier_child_count;    ///< The new blocks of this block that precede these subblocks.
-  StateCount has_retained_subblock;  ///< Whether the first largest of them keeps the block's number.
+  PackedId base;                        ///< Assignment::base.
+  PackedId earlier_child_count;         ///< The new blocks of this block that precede these subblocks.
+  std::uint16_t has_retained_subblock;  ///< Whether the first largest of them keeps the block's number.
+  std::uint16_t leaves_remainder;       ///< Assignment::leaves_remainder.
 };
 
 /// The counts of the blocks that one rank has numbered so far.
@@ -61,6 +72,7 @@ struct Numbering {
                        NumberingDecision* decisions);
 
   StateCount heavy_block_size;
+  bool moves_remainders = true;
   StateCount split_block_count = 0;
   StateCount new_block_count = 0;
   StateCount renumbered_size = 0;  ///< Of all new blocks.
@@ -77,17 +89,18 @@ inline Numbering::Outcome Numbering::number_block(StateCount weighted_size, std:
     if (tally.largest_subblock_size > largest->largest_subblock_size) largest = &tally;
   }
   const auto has_remainder = static_cast<std::uint32_t>(remainder_size != 0);
-  const auto has_retained_subblock = static_cast<std::uint32_t>(
-      largest->largest_subblock_size > std::uint64_t{remainder_size} + has_remainder * kRemainderBias);
+  const std::uint64_t bias = moves_remainders ? kRemainderBias : kNoState - remainder_size;
+  const auto has_retained_subblock =
+      static_cast<std::uint32_t>(largest->largest_subblock_size > remainder_size + has_remainder * bias);
   const StateCount retained_size =
       select_value(has_retained_subblock != 0, largest->largest_subblock_size, remainder_size);
-  const Assignment remainder_assignment{new_block_count - 1,
-                                        classify_new_block(remainder_size, heavy_block_size),
-                                        has_remainder & has_retained_subblock};
+  const Assignment remainder_assignment{new_block_count - 1, has_remainder & has_retained_subblock,
+                                        classify_new_block(remainder_size, heavy_block_size), 0, 0};
   StateCount child_count = remainder_assignment.child_index;
   for (const Tally& tally : tallies) {
     const StateCount retained_count = &tally == largest ? has_retained_subblock : 0;
-    *decisions++ = {remainder_assignment.base, child_count, retained_count};
+    *decisions++ = {remainder_assignment.base, child_count, static_cast<std::uint16_t>(retained_count),
+                    static_cast<std::uint16_t>(1 - has_retained_subblock)};
     child_count += tally.subblock_count - retained_count;
   }
   new_block_count += child_count;
@@ -96,7 +109,8 @@ inline Numbering::Outcome Numbering::number_block(StateCount weighted_size, std:
   return {retained_size, remainder_size, remainder_assignment};
 }
 
-/// Returns the assignment of each subblock of `groups`. `decisions` has an element for each tally.
+/// Returns the assignment of each subblock of `groups`, and then one for the blocks that they omit.
+/// `decisions` has an element for each tally.
 Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,
                                     StateCount heavy_block_size);
 

@@ -1,22 +1,24 @@
-// Layout: a section of the distinct fingerprints, then the records. In place of its fingerprint, a record has
-// the index of an earlier one, counted from 1, or 0 for the next one.
-#include "refine/rounds/dictionary_codec.h"
+// Layout: a section of the distinct fingerprints, then the keys. In place of its fingerprint, a key has the
+// index of an earlier one, counted from 1, or 0 for the next one.
+#include "refine/split/dictionary_codec.h"
 
 #include "base/sort.h"
-#include "refine/rounds/sections.h"
+#include "refine/split/sections.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr unsigned kMaxTableBits = 13;
 
+/// Key::fingerprint, then Key::tail.
+using Fingerprint = std::array<std::uint32_t, 3>;
+
 struct CodedKey {
   PackedId order;
   PackedId weighted_size;
+  std::uint32_t radius;
   std::uint32_t entry;
 };
-
-using Fingerprint = decltype(Key::fingerprint);
 
 }  // namespace
 
@@ -28,13 +30,14 @@ Bytes encode_with_dictionary(const Buffer<Key>& keys) {
   std::uint32_t entry_count = 1;
   Buffer<CodedKey> coded(keys.size());
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    const Fingerprint& fingerprint = keys[index].fingerprint;
+    const Key& key = keys[index];
+    const Fingerprint fingerprint{key.fingerprint[0], key.fingerprint[1], key.tail};
     std::uint32_t& entry = table[hash_to_slot(fingerprint[1], table_bits)];
     auto differing_bits = static_cast<std::uint32_t>(entry == 0);
     for (std::size_t word = 0; word < fingerprint.size(); ++word)
       differing_bits |= dictionary[entry][word] ^ fingerprint[word];
     const bool is_known = differing_bits == 0;
-    coded[index] = {keys[index].order, keys[index].weighted_size, select_value(is_known, entry, 0U)};
+    coded[index] = {key.order, key.weighted_size, key.radius, select_value(is_known, entry, 0U)};
     entry = select_value(is_known, entry, entry_count);
     dictionary[entry_count] = fingerprint;
     entry_count += static_cast<std::uint32_t>(!is_known);
@@ -53,11 +56,16 @@ void decode_with_dictionary(ByteSpan encoded, Buffer<Key>& keys) {
   keys = Buffer<Key>(coded.size());
   std::uint32_t entry_count = 0;
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    const bool is_new = coded[index].entry == 0;
-    entry_count += static_cast<std::uint32_t>(is_new);
-    const std::uint32_t entry = select_value(is_new, entry_count, coded[index].entry);
+    const CodedKey key = coded[index];
+    entry_count += static_cast<std::uint32_t>(key.entry == 0);
+    const std::uint32_t entry = select_value(key.entry == 0, entry_count, key.entry);
     if (entry > dictionary.size()) throw CorruptDataError("key refers to a missing fingerprint");
-    keys[index] = {coded[index].order, dictionary[entry - 1], coded[index].weighted_size};
+    const auto [high, low, tail] = dictionary[entry - 1];
+    keys[index] = {key.order,
+                   {high, low},
+                   static_cast<Key::HalfId>(tail),
+                   static_cast<Key::HalfId>(key.radius),
+                   key.weighted_size};
   }
 }
 

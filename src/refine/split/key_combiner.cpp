@@ -1,5 +1,5 @@
 // Whether a key is new is unpredictable, so the main loops of this file do not branch on it.
-#include "refine/rounds/key_combiner.h"
+#include "refine/split/key_combiner.h"
 
 #include "base/sort.h"
 
@@ -38,7 +38,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   keys_.reserve(previous_key_count_ + kMaxBatchSize);
   keys_.resize(old_count + batch.size());
   Key* keys = keys_.data();
-  keys[old_count] = {.fingerprint = {0, 0, 2}};  // Equal to no key of `batch`.
+  keys[old_count] = {.tail = 2};  // Equal to no key of `batch`.
 #pragma GCC unroll 4
   for (std::size_t index = 0; index < batch.size(); ++index) {
     key_indexes[index] = std::min(get_entry(index) - encode_entry(hashes[index], 0), old_count);
@@ -53,6 +53,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
     Key& key = keys[key_indexes[index]];
     const bool is_hit = key.has_same_subblock(batch[index]);
     key.weighted_size += select_value<StateCount>(is_hit, batch[index].weighted_size, 0U);
+    key.radius = std::min(key.radius, select_value(is_hit, batch[index].radius, key.radius));
     misses[miss_count] = narrow_cast(index);
     miss_count += static_cast<std::size_t>(!is_hit);
   }
@@ -62,6 +63,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
     std::uint32_t key_index = get_entry(index) - encode_entry(hashes[index], 0);
     if (key_index - old_count < key_count - old_count && keys[key_index].has_same_subblock(batch[index])) {
       keys[key_index].weighted_size += batch[index].weighted_size;
+      keys[key_index].radius = std::min(keys[key_index].radius, batch[index].radius);
     } else {
       key_index = key_count++;
       keys[key_index] = batch[index];

@@ -1,4 +1,4 @@
-#include "refine/rounds/key_groups.h"
+#include "refine/split/key_groups.h"
 
 #include <numeric>
 
@@ -52,12 +52,12 @@ void sort_indexes(std::span<const IndexedKey> keys, std::uint64_t index_mask,
                   std::span<std::uint64_t> indexes) {
   const auto get_value = [&](std::uint64_t index) {
     const Key& key = keys[index & index_mask].key;
-    const std::uint64_t last_words = pack_pair(key.fingerprint[1], key.fingerprint[2]);
+    const std::uint64_t last_words = pack_pair(key.fingerprint[1], key.tail);
     if (kWordsPerId == 1) return Uint128{get_prefix(key)} << 64 | last_words;
 
     return (Uint128{key.order} << 64 | pack_pair(key.fingerprint[0], key.fingerprint[1]))
-               << Key::kMaxLastWordBits |
-           key.fingerprint[2];
+               << Key::kMaxTailBits |
+           key.tail;
   };
   std::vector<std::span<std::uint64_t>> ranges{indexes};
   while (!ranges.empty()) {
@@ -130,6 +130,7 @@ void append_subblocks(std::span<const IndexedKey> keys, KeyGroups& groups) {
   std::uint32_t subblock = narrow_cast(groups.subblocks.size());
   groups.subblocks.resize(subblock + keys.size());
   StateCount size = 0;
+  std::uint32_t radius = UINT32_MAX;
   for (std::size_t item = 0; item < indexes.size(); ++item) {
     __builtin_prefetch(&keys[indexes[std::min(item + kPrefetchDistance, indexes.size() - 1)] & index_mask]);
     const auto& [key, index] = keys[indexes[item] & index_mask];
@@ -140,7 +141,8 @@ void append_subblocks(std::span<const IndexedKey> keys, KeyGroups& groups) {
         (groups.heavy_tallies.empty() || groups.subblocks[groups.heavy_tallies.back()].order != key.order))
       groups.heavy_tallies.push_back(subblock);
     size = select_value(is_same_subblock, size, 0U) + key.weighted_size;
-    groups.subblocks[subblock] = {key.order, size};
+    radius = std::min<std::uint32_t>(select_value(is_same_subblock, radius, UINT32_MAX), key.radius);
+    groups.subblocks[subblock] = {key.order, size, radius};
     groups.key_subblocks[index] = subblock;
   }
   groups.subblocks.resize(subblock + 1);

@@ -1,4 +1,4 @@
-#include "refine/rounds/numbering.h"
+#include "refine/split/numbering.h"
 
 #include "shard/lookup.h"
 
@@ -16,23 +16,27 @@ constexpr std::array<std::array<SizeClass, 3>, 2> kSizeClasses{
 Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,
                                     StateCount heavy_block_size) {
   const std::span<const Subblock> subblocks = groups.subblocks;
-  Buffer<Assignment> assignments(subblocks.size());
+  Buffer<Assignment> assignments(subblocks.size() + 1);
+  assignments.back() = kUnchangedAssignment;
   std::size_t tally = 0;
   StateCount numbered_count = 0;  // In this tally, as is the following.
   StateCount retained_count = 0;
   for (std::size_t index = 0; index < subblocks.size(); ++index) {
-    const auto [order, size] = subblocks[index];
+    const auto [order, size, radius] = subblocks[index];
     const bool is_first = order != subblocks[std::max<std::size_t>(index, 1) - 1].order;
     tally += static_cast<std::size_t>(is_first);
     const NumberingDecision decision = decisions[tally];
     retained_count = select_value<StateCount>(is_first, 0, retained_count);
-    const StateCount is_retained = select_value(size == groups.tallies[tally].largest_subblock_size,
-                                                decision.has_retained_subblock - retained_count, 0U);
+    const StateCount is_retained =
+        select_value<StateCount>(size == groups.tallies[tally].largest_subblock_size,
+                                 decision.has_retained_subblock - retained_count, 0U);
     retained_count += is_retained;
     numbered_count = select_value<StateCount>(is_first, 0, numbered_count) + 1 - is_retained;
     const std::size_t size_level = select_value<std::size_t>(size > 1, size < heavy_block_size ? 1 : 2, 0);
-    assignments[index] = {decision.base * (1 - is_retained), kSizeClasses[is_retained][size_level],
-                          (decision.earlier_child_count + numbered_count) * (1 - is_retained)};
+    assignments[index] = Assignment{decision.base * (1 - is_retained),
+                                    (decision.earlier_child_count + numbered_count) * (1 - is_retained),
+                                    kSizeClasses[is_retained][size_level], decision.leaves_remainder,
+                                    select_value(is_retained == 0, radius, 0U)};
   }
   return assignments;
 }

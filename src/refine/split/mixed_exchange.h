@@ -1,8 +1,8 @@
 // One exchange that delivers records of several types.
 #pragma once
 
-#include "refine/rounds/dictionary_codec.h"
-#include "refine/rounds/sections.h"
+#include "refine/split/dictionary_codec.h"
+#include "refine/split/sections.h"
 #include "shard/shard.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {

@@ -1,4 +1,4 @@
-#include "refine/rounds/block_table.h"
+#include "refine/split/block_table.h"
 
 #include "base/sort.h"
 
@@ -10,11 +10,12 @@ constexpr Rank kMinListedRankCount = 5;
 
 }  // namespace
 
-BlockTable::BlockTable(const Shard& shard, const BlockLayout& layout)
-    : layout_(layout),
+BlockTable::BlockTable(const Shard& shard, bool needs_holders)
+    : layout_(shard.shape.state_count, shard.placement.get_shares()),
       rank_(shard.rank),
-      rank_bits_(shard.rank_count < kMinListedRankCount ? 0 : get_bit_width(shard.rank_count - 1)),
-      sizes_(layout.get_slot_count(shard.rank)),
+      rank_bits_(
+          !needs_holders || shard.rank_count < kMinListedRankCount ? 0 : get_bit_width(shard.rank_count - 1)),
+      sizes_(layout_.get_slot_count(shard.rank)),
       holder_offsets_(rank_bits_ == 0 ? 0 : sizes_.size()) {
   holder_lists_.push_back(shard.rank_count);
   for (Rank rank = 0; rank < shard.rank_count; ++rank) holder_lists_.push_back(rank);

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "refine/rounds/block_table.h"
-#include "refine/rounds/key_combiner.h"
+#include "refine/split/block_table.h"
+#include "refine/split/key_combiner.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -11,6 +11,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 struct Subblock {
   BlockSortKey order;
   StateCount weighted_size;
+  std::uint32_t radius;
 };
 
 /// The subblocks of one block in one range of fingerprints. The sizes are weighted.

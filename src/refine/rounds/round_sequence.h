@@ -1,0 +1,27 @@
+#pragma once
+
+#include "refine/rounds/round_log.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+/// Counts and logs the rounds of one epoch, whichever kind runs them.
+struct RoundSequence {
+  /// Whether the rounds are over.
+  bool is_stable() const;
+
+  /// The number of the current round.
+  std::uint32_t get_round() const { return context.checkpoint.progress.round; }
+
+  /// The number of the next new block.
+  BlockId get_next_block() const { return BlockId(context.checkpoint.progress.block_count); }
+
+  /// Call it on all ranks when `log` has the updates of the current round, and the checkpoint has all else
+  /// that the next round needs. `update_count` is for RoundLog::finish_rounds.
+  void finish_round(StateCount new_block_count, std::uint64_t update_count);
+
+  const RefineContext& context;
+  StateCount reachable_count;
+  RoundLog log{context};
+};
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
