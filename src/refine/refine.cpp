@@ -12,11 +12,11 @@ StateMap find_state_map(const RefineContext& context, ShardCache& cache) {
     context.report_phase(Phase::kOutput);
     return StateMap(context);
   }
-  const Partition partition = run_rounds(context, find_reachable_states(context), cache.indexes);
+  Partition partition = run_rounds(context, find_reachable_states(context), cache.indexes);
   cache.indexes.clear();
   context.report_phase(Phase::kOutput);
   context.shard.report_step({"numbering the result"});
-  return {context, partition};
+  return {context, std::move(partition), BlockRecords()};
 }
 
 }  // namespace

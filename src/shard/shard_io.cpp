@@ -107,9 +107,18 @@ std::vector<SharedBytes> read_pieces(SegmentStore& store, std::span<const PieceL
 }
 
 void collect_segments(const Shard& shard, DatasetWriter& writer, Dataset& dataset) {
-  const Buffer<DatasetSegment> segments =
-      gather_records<DatasetSegment>(shard.communicator, writer.take_segments());
-  dataset.insert(dataset.end(), segments.begin(), segments.end());
+  collect_segments(shard, std::array{&writer}, std::array{&dataset});
+}
+
+void collect_segments(const Shard& shard, std::span<DatasetWriter* const> writers,
+                      std::span<Dataset* const> datasets) {
+  ByteWriter report;
+  for (DatasetWriter* writer : writers) report.write_array(writer->take_segments());
+  for (const Bytes& message : shard.communicator.gather_bytes(report.take_bytes())) {
+    ByteReader reader(message);
+    for (Dataset* dataset : datasets)
+      std::ranges::copy(reader.read_array<Dataset>(), std::back_inserter(*dataset));
+  }
 }
 
 Bytes decode_column_piece(const PieceLocation& piece, ByteSpan encoded, std::size_t record_size) {

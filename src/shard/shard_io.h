@@ -52,6 +52,10 @@ std::vector<SharedBytes> read_pieces(SegmentStore& store, std::span<const PieceL
 /// Waits for every rank's `writer`, and appends the new segments to `dataset`.
 void collect_segments(const Shard& shard, DatasetWriter& writer, Dataset& dataset);
 
+/// The same for several `writers` and their `datasets`, in one collective operation.
+void collect_segments(const Shard& shard, std::span<DatasetWriter* const> writers,
+                      std::span<Dataset* const> datasets);
+
 /// Starts to store one record per local state. collect_segments finishes that. Not collective.
 void append_column(const Shard& shard, ByteSpan records, std::size_t record_size, DatasetWriter& writer);
 

@@ -37,7 +37,7 @@ class BlockRecords {
   /// block, so the ranges must ascend between calls. Throws CorruptDataError or ScratchError.
   void drain_records(BlockRange blocks, std::uint32_t last_round, Visitor visit);
 
-  /// Whether a record may be on a rank that has no member of its block.
+  /// Whether a record may be on a rank that has no member of its block. Equal on all ranks.
   bool has_foreign_records = false;
 
  private:

@@ -67,9 +67,4 @@ Bytes CertificateRecorder::finish_round(GetBlock get_block) {
   return std::exchange(encoded_runs_, {});
 }
 
-void CertificateRecorder::restore_records(ByteSpan logged) {
-  records_.add_runs(logged);
-  records_.has_foreign_records = records_.has_foreign_records || !logged.empty();
-}
-
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

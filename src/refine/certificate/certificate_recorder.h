@@ -19,7 +19,9 @@ class CertificateRecorder {
   using GetBlock = absl::FunctionRef<BlockId(LocalIndex)>;
 
   explicit CertificateRecorder(const RefineContext& context)
-      : context_(context), records_(context.shard.memory) {}
+      : context_(context), records_(context.shard.memory) {
+    records_.has_foreign_records = !context.checkpoint.quotient.rules.empty();
+  }
 
   /// All ranks call it in each round that has an equation, before they add records.
   void start_round(JumpRule rule, std::vector<PathLane> lanes = {});
@@ -46,7 +48,7 @@ class CertificateRecorder {
   Bytes finish_round(GetBlock get_block);
 
   /// Adopts results of finish_round, of any ranks of an earlier epoch. Throws CorruptDataError.
-  void restore_records(ByteSpan logged);
+  void restore_records(ByteSpan logged) { records_.add_runs(logged); }
 
   /// Returns the records of all finished rounds.
   BlockRecords take_records() { return std::move(records_); }

@@ -2,17 +2,21 @@
 
 #include <optional>
 
+#include "refine/bitmap.h"
+#include "refine/certificate/block_records.h"
 #include "refine/context.h"
 #include "refine/partition.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
+class RecordRouter;
+
 /// One rank's share of the map from input states to output states.
 class StateMap {
  public:
   /// Collective. Numbers the blocks of the final `partition` in order of their smallest member, and starts to
-  /// store the state map and the lineage.
-  StateMap(const RefineContext& context, const Partition& partition);
+  /// store the state map, the lineage and the `records`. Takes four exchanges if a rank's states fit a batch.
+  StateMap(const RefineContext& context, Partition partition, BlockRecords records);
 
   /// Collective. Reads the state map of a checkpoint of Phase::kOutput.
   explicit StateMap(const RefineContext& context);
@@ -25,7 +29,17 @@ class StateMap {
   Buffer<StateId> first_output_states;
 
  private:
-  std::optional<std::pair<DatasetWriter, DatasetWriter>> writers_;  ///< Of the state map and the lineage.
+  struct Writers {
+    DatasetWriter state_map;
+    DatasetWriter lineage;
+    DatasetWriter records;
+  };
+
+  /// Replaces the element of `output_states` of each representative, which is its parent, by its own number.
+  void write_pieces(const RefineContext& context, const Bitmap& is_representative,
+                    std::span<const std::uint32_t> birth_rounds, RecordRouter& router);
+
+  std::optional<Writers> writers_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
