@@ -10,38 +10,38 @@ namespace {
 
 /// Raise it with any change to the fields or to the meaning of what they name. A job that has a checkpoint of
 /// an unreadable version recomputes from its input.
-constexpr FormatVersion kCheckpointFormat{"checkpoint", 9, 6};
-/// Of a job with 32-bit IDs. Version 9 has the same fields, with 64-bit state numbers.
-constexpr std::uint32_t kId32Version = 8;
+constexpr FormatVersion kCheckpointFormat{"checkpoint", 10};
 
-/// Calls `visit` on every field but the jumps, in the stored order.
-void visit_fields(auto& checkpoint, std::uint32_t version, auto visit) {
+/// Calls `visit` on every field but `id_width`, in the stored order.
+void visit_fields(auto& checkpoint, auto visit) {
   const auto visit_each = [&](auto&... fields) { (visit(fields), ...); };
-  auto& quotient = checkpoint.quotient;
   auto& progress = checkpoint.progress;
   visit_each(checkpoint.input.shape, checkpoint.input.rows, checkpoint.input_checksum, progress.phase,
              progress.round, progress.block_count, progress.numbering_digest, checkpoint.log,
              checkpoint.log_indexes, checkpoint.block_counts, checkpoint.next_jump_check_round,
-             quotient.output.shape, quotient.output.rows, quotient.state_map, quotient.lineage,
-             quotient.search_depths, checkpoint.output_chunk_count, checkpoint.verification_progress,
-             checkpoint.digest, checkpoint.row_index, checkpoint.state_map_index);
-  auto& jump_progress = checkpoint.jump_progress;
-  visit_each(jump_progress.depths, jump_progress.has_exact_depths, jump_progress.values);
-  visit(checkpoint.batch_schedule);
+             checkpoint.sweep_schedule, checkpoint.vote_history);
   auto& renumbering = checkpoint.renumbering;
   visit_each(renumbering.stage, renumbering.user_input.shape, renumbering.user_input.rows,
              renumbering.user_input_checksum, renumbering.user_states, renumbering.internal_output.shape,
              renumbering.internal_output.rows, renumbering.internal_state_map,
              renumbering.user_output_states);
-  visit_each(quotient.traces.seed, quotient.traces.pass_count);
-  std::apply(visit_each, quotient.traces.passes);
-  if (version == 6) return;
+  auto& jump_progress = checkpoint.jump_progress;
   auto& jump = jump_progress.finished_jump;
-  visit_each(jump_progress.search_states, jump_progress.depth_schedule, jump_progress.equation,
-             jump_progress.equation_direction, jump.round, jump.rule, jump.symbol, jump.records);
-  if (version == 7) return;
-  visit_each(jump_progress.links, jump_progress.link_kind, jump_progress.value_states,
-             checkpoint.has_final_traces);
+  visit_each(jump_progress.depths, jump_progress.has_exact_depths, jump_progress.values,
+             jump_progress.search_states, jump_progress.depth_schedule, jump_progress.equation,
+             jump_progress.equation_direction, jump.round, jump.rule, jump.symbol, jump.records,
+             jump_progress.links, jump_progress.link_kind, jump_progress.value_states);
+  auto& quotient = checkpoint.quotient;
+  visit_each(quotient.output.shape, quotient.output.rows, quotient.state_map, quotient.lineage,
+             quotient.search_depths, quotient.rules, quotient.records);
+  visit_each(checkpoint.output_chunk_count, checkpoint.verification_progress, checkpoint.digest,
+             checkpoint.row_index, checkpoint.state_map_index);
+}
+
+void visit_rule(auto& rule, auto visit) {
+  visit(rule.round);
+  visit(rule.rule);
+  visit(rule.lanes);
 }
 
 void visit_jumps(auto& jumps, auto visit) {
@@ -50,6 +50,45 @@ void visit_jumps(auto& jumps, auto visit) {
     visit(jump.rule);
     visit(jump.symbol);
     visit(jump.records);
+  }
+}
+
+template <typename Field>
+void write_field(ByteWriter& writer, const Field& field, IdWidth width) {
+  if constexpr (std::is_same_v<Field, Shape>) {
+    write_shape(writer, field, width);
+  } else if constexpr (std::is_same_v<Field, Dataset>) {
+    write_dataset(writer, field, width);
+  } else if constexpr (std::is_same_v<Field, std::vector<StateNumber>>) {
+    writer.write_value<std::uint64_t>(field.size());
+    for (const StateNumber number : field) write_number(writer, number, width);
+  } else if constexpr (std::is_same_v<Field, std::vector<RoundRule>>) {
+    writer.write_value<std::uint64_t>(field.size());
+    for (const RoundRule& rule : field)
+      visit_rule(rule, [&](auto& part) { write_field(writer, part, width); });
+  } else if constexpr (Serializable<Field>) {
+    writer.write_value(field);
+  } else {
+    writer.write_array(field);
+  }
+}
+
+template <typename Field>
+void read_field(ByteReader& reader, Field& field, IdWidth width) {
+  if constexpr (std::is_same_v<Field, Shape>) {
+    field = read_shape(reader, width);
+  } else if constexpr (std::is_same_v<Field, Dataset>) {
+    field = read_dataset(reader, width);
+  } else if constexpr (std::is_same_v<Field, std::vector<StateNumber>>) {
+    for (auto count = reader.read_value<std::uint64_t>(); count > 0; --count)
+      field.push_back(read_number(reader, width));
+  } else if constexpr (std::is_same_v<Field, std::vector<RoundRule>>) {
+    for (auto count = reader.read_value<std::uint64_t>(); count > 0; --count)
+      visit_rule(field.emplace_back(), [&](auto& part) { read_field(reader, part, width); });
+  } else if constexpr (Serializable<Field>) {
+    field = reader.read_value<Field>();
+  } else {
+    field = reader.read_array<Field>();
   }
 }
 
@@ -62,7 +101,7 @@ std::vector<SegmentRef> list_dataset_segments(const Checkpoint& checkpoint) {
       for (const DatasetSegment& entry : field) segments.push_back(entry.segment);
     }
   };
-  visit_fields(checkpoint, kCheckpointFormat.current, add_field);
+  visit_fields(checkpoint, add_field);
   visit_jumps(checkpoint.quotient.jumps, add_field);
   return segments;
 }
@@ -79,55 +118,43 @@ std::vector<SegmentRef> list_log_segments(SegmentStore& store, const Checkpoint&
   return segments;
 }
 
+Checkpoint remove_segments(Checkpoint checkpoint) {
+  const auto clear_dataset = []<typename Field>(Field& field) {
+    if constexpr (std::is_same_v<Field, Dataset>) field.clear();
+  };
+  visit_fields(checkpoint, clear_dataset);
+  visit_jumps(checkpoint.quotient.jumps, clear_dataset);
+  checkpoint.log.clear();
+  checkpoint.log_indexes.clear();
+  return checkpoint;
+}
+
 Bytes encode_checkpoint(const Checkpoint& checkpoint) {
   ByteWriter writer;
-  const auto write_field = [&]<typename Field>(const Field& field) {
-    if constexpr (std::is_same_v<Field, Shape>) {
-      write_shape(writer, field, checkpoint.id_width);
-    } else if constexpr (std::is_same_v<Field, Dataset>) {
-      write_dataset(writer, field, checkpoint.id_width);
-    } else if constexpr (std::is_same_v<Field, std::vector<StateNumber>>) {
-      writer.write_value<std::uint64_t>(field.size());
-      for (const StateNumber number : field) write_number(writer, number, checkpoint.id_width);
-    } else if constexpr (Serializable<Field>) {
-      writer.write_value(field);
-    } else {
-      writer.write_array(field);
-    }
-  };
-  writer.write_value(checkpoint.id_width == IdWidth::k32 ? kId32Version : kCheckpointFormat.current);
-  visit_fields(checkpoint, kCheckpointFormat.current, write_field);
+  writer.write_value(kCheckpointFormat.current);
+  writer.write_value<std::uint32_t>(checkpoint.id_width == IdWidth::k32 ? 32 : 64);
+  const auto visit = [&](const auto& field) { write_field(writer, field, checkpoint.id_width); };
+  visit_fields(checkpoint, visit);
   writer.write_value<std::uint64_t>(checkpoint.quotient.jumps.size());
-  visit_jumps(checkpoint.quotient.jumps, write_field);
+  visit_jumps(checkpoint.quotient.jumps, visit);
   return writer.take_bytes();
 }
 
 Checkpoint decode_checkpoint(ByteSpan encoded) {
   ByteReader reader(encoded);
-  const std::uint32_t version = kCheckpointFormat.require_readable(reader.read_value<std::uint32_t>());
-  const IdWidth width = version <= kId32Version ? IdWidth::k32 : IdWidth::k64;
-  const auto read_field = [&]<typename Field>(Field& field) {
-    if constexpr (std::is_same_v<Field, Shape>) {
-      field = read_shape(reader, width);
-    } else if constexpr (std::is_same_v<Field, Dataset>) {
-      field = read_dataset(reader, width);
-    } else if constexpr (std::is_same_v<Field, std::vector<StateNumber>>) {
-      for (auto count = reader.read_value<std::uint64_t>(); count > 0; --count)
-        field.push_back(read_number(reader, width));
-    } else if constexpr (Serializable<Field>) {
-      field = reader.read_value<Field>();
-    } else {
-      field = reader.read_array<Field>();
-    }
-  };
-  Checkpoint checkpoint{.id_width = width};
-  visit_fields(checkpoint, version, read_field);
+  kCheckpointFormat.require_readable(reader.read_value<std::uint32_t>());
+  const auto id_bits = reader.read_value<std::uint32_t>();
+  if (id_bits != 32 && id_bits != 64)
+    throw CorruptDataError(fmt::format("checkpoint has id_bits {}, expected 32 or 64", id_bits));
+  Checkpoint checkpoint{.id_width = id_bits == 32 ? IdWidth::k32 : IdWidth::k64};
+  const auto visit = [&](auto& field) { read_field(reader, field, checkpoint.id_width); };
+  visit_fields(checkpoint, visit);
   const auto jump_count = reader.read_value<std::uint64_t>();
   if (checkpoint.progress.phase > Phase::kDone || jump_count > reader.get_remaining().size()) {
     throw CorruptDataError("checkpoint has an invalid phase or jump_count");
   }
   checkpoint.quotient.jumps.resize(jump_count);
-  visit_jumps(checkpoint.quotient.jumps, read_field);
+  visit_jumps(checkpoint.quotient.jumps, visit);
   return checkpoint;
 }
 

@@ -19,7 +19,7 @@ struct Progress {
   std::uint64_t reached_state_count = 0;
 };
 
-/// The (state, block, size class) updates of some ranks in some rounds.
+/// The updates and the certificate records of some ranks in some rounds.
 struct LogSegment {
   SegmentRef segment;
   std::uint64_t first_state = 0;  ///< A state of the writer. Its owner replays the segment.
@@ -33,7 +33,7 @@ struct DepthSchedule {
 };
 
 /// The pointer jumpings that save their progress.
-enum class LinkKind : std::uint32_t { kNone, kExactDepths, kEstimatedDepths, kPathHashes };
+enum class LinkKind : std::uint32_t { kNone, kExactDepths, kPathHashes };
 
 /// What the jumps have computed beyond their certificates. It saves time, and changes no block number.
 struct JumpProgress {
@@ -52,24 +52,23 @@ struct JumpProgress {
   Dataset value_states;  ///< The ExpansionState of each state at `values`. If empty, all await an expansion.
 };
 
-/// When the next round batch may start. A function of the input alone.
-struct BatchSchedule {
-  std::uint32_t next_round = 0;
-  std::uint32_t backoff_round_count = 0;  ///< The plain rounds that followed the last batch, if it failed.
-  std::uint64_t cost_until_election = 0;  ///< What batches must cost before they elect pivots again.
+/// When the sweep rounds run closures and path hashes, and when they end. A function of the input alone.
+struct SweepSchedule {
+  std::uint32_t next_path_hash_round = 0;
+  std::uint32_t path_hash_interval = 0;
+  std::uint32_t path_hash_count = 0;
+  std::uint32_t closure_pause_end = 0;
+  std::uint32_t last_closure_round = 0;
+  std::uint32_t first_index_round = 0;
+  std::uint64_t value_count = 0;
+  std::uint64_t change_count = 0;
+  std::uint64_t last_change_count = 0;
 };
 
 /// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.
 struct Checkpoint {
   /// The lowest block that was born in `round` or later. Requires `round` <= `progress.round`.
   StateNumber get_first_block(std::uint32_t round) const { return round == 0 ? 1 : block_counts[round - 1]; }
-
-  /// `progress` as users see it: its `round` also counts the hash rounds, which precede round 0.
-  Progress get_reported_progress() const {
-    Progress reported = progress;
-    reported.round += quotient.traces.pass_count * kHashRoundsPerPass;
-    return reported;
-  }
 
   StoredAutomaton input;
   std::uint64_t input_checksum = 0;  ///< The transition checksum, computed from the user's files.
@@ -82,9 +81,9 @@ struct Checkpoint {
   std::vector<StateNumber> block_counts;    ///< After each finished round.
   std::uint32_t next_jump_check_round = 0;  ///< A function of the input alone.
   JumpProgress jump_progress;
-  BatchSchedule batch_schedule;
-  Quotient quotient;                     ///< Filled in as the phases finish.
-  std::uint32_t has_final_traces = 0;    ///< Not 0 if no pass of hash rounds follows those of `quotient`.
+  SweepSchedule sweep_schedule;
+  Bytes vote_history;  ///< The symbols that the next path hashes choose from. A function of the input alone.
+  Quotient quotient;   ///< Filled in as the phases finish.
   std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.
   Bytes verification_progress;
   std::uint64_t digest = 0;  ///< Of the verified output, in Phase::kDone.
@@ -99,6 +98,9 @@ std::vector<SegmentRef> list_dataset_segments(const Checkpoint& checkpoint);
 
 /// Returns the segments of its log, and their indexes, which it reads from `store`.
 std::vector<SegmentRef> list_log_segments(SegmentStore& store, const Checkpoint& checkpoint);
+
+/// Returns the fields that name no segments, which all ranks need.
+Checkpoint remove_segments(Checkpoint checkpoint);
 
 Bytes encode_checkpoint(const Checkpoint& checkpoint);
 

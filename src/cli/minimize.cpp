@@ -105,7 +105,7 @@ void run_minimize(const MinimizeOptions& options) {
   nlohmann::ordered_json report = {{"state", "complete"},
                                    {"phase", get_phase_name(Phase::kDone)},
                                    {"phase_seconds", timer.get_phase_seconds()},
-                                   {"round", result.get_reported_progress().round},
+                                   {"round", result.progress.round},
                                    {"attempt", attempt}};
   report.update(describe_input(input));
   report.update({{"block_count", result.progress.block_count},

@@ -21,30 +21,8 @@ RefineOptions adapt_to_shared_memory(RefineOptions options) {
 
 /// Gives the other ranks the fields of rank 0's checkpoint that name no segments.
 void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
-  Checkpoint shared{
-      .input = {checkpoint.input.shape},
-      .input_checksum = checkpoint.input_checksum,
-      .id_width = checkpoint.id_width,
-      .renumbering = {.stage = checkpoint.renumbering.stage,
-                      .user_input = {shard.shape},
-                      .user_input_checksum = checkpoint.renumbering.user_input_checksum,
-                      .internal_output = {checkpoint.renumbering.internal_output.shape}},
-      .progress = checkpoint.progress,
-      .block_counts = checkpoint.block_counts,
-      .next_jump_check_round = checkpoint.next_jump_check_round,
-      .batch_schedule = checkpoint.batch_schedule,
-      .quotient = {.output = {checkpoint.quotient.output.shape}, .jumps = checkpoint.quotient.jumps},
-      .has_final_traces = checkpoint.has_final_traces,
-      .output_chunk_count = checkpoint.output_chunk_count,
-      .verification_progress = checkpoint.verification_progress};
-  shared.jump_progress = {.has_exact_depths = checkpoint.jump_progress.has_exact_depths,
-                          .depth_schedule = checkpoint.jump_progress.depth_schedule,
-                          .equation_direction = checkpoint.jump_progress.equation_direction,
-                          .finished_jump = checkpoint.jump_progress.finished_jump,
-                          .link_kind = checkpoint.jump_progress.link_kind};
-  shared.jump_progress.finished_jump.records.clear();
-  for (JumpCertificate& jump : shared.quotient.jumps) jump.records.clear();
-  shared.quotient.traces = {checkpoint.quotient.traces.seed, checkpoint.quotient.traces.pass_count};
+  Checkpoint shared = remove_segments(checkpoint);
+  shared.renumbering.user_input.shape = shard.shape;
   const Bytes encoded = shard.communicator.broadcast_bytes(encode_checkpoint(shared));
   if (shard.rank != 0) checkpoint = decode_checkpoint(encoded);
 }
@@ -68,7 +46,7 @@ VerifiedResult minimize_input(const Shard& shard, Checkpoint& checkpoint, Refine
   compute_quotient(shard, certificate_store, checkpoint,
                    shard.profile.shares_memory ? adapt_to_shared_memory(options) : options, sink, cache);
 
-  sink.report_progress(checkpoint.get_reported_progress());
+  sink.report_progress(checkpoint.progress);
   const Bytes saved_progress = checkpoint.verification_progress;
   std::function<void(Bytes)> save_progress = [&](Bytes progress) {
     checkpoint.verification_progress = std::move(progress);

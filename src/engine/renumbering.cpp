@@ -62,7 +62,7 @@ class RenumberingRun {
         context_(make_context(shard_, options)) {}
 
   void prepare_input(RenumberingMode mode) {
-    sink_.report_progress(checkpoint_.get_reported_progress());
+    sink_.report_progress(checkpoint_.progress);
     std::optional<renumber::InternalInput> internal =
         renumber::store_internal_input(context_, checkpoint_.input, mode);
     input_cache_.freeze_content();
@@ -85,7 +85,7 @@ class RenumberingRun {
   }
 
   void restore_numbering() {
-    sink_.report_progress(checkpoint_.get_reported_progress());
+    sink_.report_progress(checkpoint_.progress);
     Quotient& quotient = checkpoint_.quotient;
     renumber::UserResult result =
         renumber::store_user_result(context_, renumbering_.user_states, quotient.output, quotient.state_map);
@@ -98,7 +98,7 @@ class RenumberingRun {
   void check_copy() const { verify_copy(shard_, make_verification_task()); }
 
   VerifiedResult check_result() const {
-    sink_.report_progress(checkpoint_.get_reported_progress());
+    sink_.report_progress(checkpoint_.progress);
     const Quotient& quotient = checkpoint_.quotient;
     return verify_renumbering(shard_, make_verification_task(), quotient.output, quotient.state_map);
   }

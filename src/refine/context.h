@@ -9,7 +9,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 /// What every phase of one rank works with.
 struct RefineContext {
   void report_phase(Phase phase) const {
-    Progress progress = checkpoint.get_reported_progress();
+    Progress progress = checkpoint.progress;
     progress.phase = phase;
     sink.report_progress(progress);
   }

@@ -109,25 +109,30 @@ TEST_F(GoldenTest, ResultManifest) {
   }
 }
 
+/// The other versions of `name` are those of earlier engines, whose jobs recompute from their inputs.
+void check_checkpoint(const std::string& name, const Checkpoint& checkpoint) {
+  const Bytes encoded = encode_checkpoint(checkpoint);
+  expect_unchanged(name, read_version(encoded), encoded);
+  EXPECT_TRUE(encode_checkpoint(decode_checkpoint(encoded)) == encoded);
+  EXPECT_THROW(decode_checkpoint(raise_version(encoded)), NewerVersionError);
+  for (const Bytes& golden : read_all_versions(name)) {
+    if (read_version(golden) == read_version(encoded)) continue;
+    EXPECT_THROW(decode_checkpoint(golden), UnsupportedVersionError);
+  }
+}
+
 TEST_F(GoldenTest, Checkpoint) {
   Checkpoint checkpoint{
       .input = {kShape, kDataset}, .input_checksum = 42, .progress = {Phase::kRounds, 2, 9}};
   checkpoint.log.resize(1);
-  checkpoint.quotient.jumps.resize(1);
-  const Bytes encoded = encode_checkpoint(checkpoint);
-  expect_unchanged("checkpoint", read_version(encoded), encoded);
-  EXPECT_THROW(decode_checkpoint(raise_version(encoded)), UnsupportedVersionError);
-  for (const Bytes& golden : read_all_versions("checkpoint"))
-    EXPECT_TRUE(encode_checkpoint(decode_checkpoint(golden)) == encoded);
+  checkpoint.quotient.rules = {{1, JumpRule::kDistance}, {2, JumpRule::kPathHash, {{3, 1}, {4, 0}}}};
+  check_checkpoint("checkpoint", checkpoint);
 }
 
 TEST_F(GoldenTest, CheckpointWith64BitIds) {
   Checkpoint checkpoint{.input = {{StateNumber{1} << 40, 5, 7}, kDataset}, .id_width = IdWidth::k64};
   checkpoint.block_counts = {2, StateNumber{1} << 33};
-  const Bytes encoded = encode_checkpoint(checkpoint);
-  expect_unchanged("checkpoint-id64", read_version(encoded), encoded);
-  for (const Bytes& golden : read_all_versions("checkpoint-id64"))
-    EXPECT_TRUE(encode_checkpoint(decode_checkpoint(golden)) == encoded);
+  check_checkpoint("checkpoint-id64", checkpoint);
 }
 
 // The encoders of pieces may improve within a version, so their bytes are not compared.

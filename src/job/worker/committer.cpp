@@ -97,7 +97,6 @@ void Committer::report_usage(UsageSummary usage, std::uint64_t operation_count) 
 }
 
 void Committer::complete_job(Checkpoint result, UsageSummary usage) {
-  result.progress = result.get_reported_progress();
   report_progress(result.progress);
   JobRecord record = epoch_record_;
   record.minimal_shape = result.quotient.output.shape;
@@ -201,7 +200,7 @@ void Committer::write_records(PendingWrite write) {
                            : store_checkpoint(checkpoint);
     stored_checkpoint_ = write.checkpoint;
     if (segment) {
-      const Progress committed = checkpoint.get_reported_progress();
+      const Progress committed = checkpoint.progress;
       const std::uint32_t save_number = find_latest_save_number(checkpoint);
       const std::lock_guard lock(mutex_);
       pending_.progress.record_commit({*segment, committed.round, committed.phase}, job_.revision);

@@ -86,7 +86,7 @@ class EpochRun::RankSink : public ProgressSink {
   void commit_checkpoint(const Checkpoint& checkpoint) override {
     if (committer_ == nullptr) return;
     committer_->commit_checkpoint(checkpoint);
-    run_.pause_point_.pause_if_reached(checkpoint.get_reported_progress(), position_.step_name, true);
+    run_.pause_point_.pause_if_reached(checkpoint.progress, position_.step_name, true);
   }
 
  private:
