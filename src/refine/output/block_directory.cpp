@@ -5,7 +5,7 @@
 
 #include <numeric>
 
-#include "refine/rounds/sections.h"
+#include "refine/split/sections.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
