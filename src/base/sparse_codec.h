@@ -74,4 +74,9 @@ class SparseDecoder {
   SparseBatch batch_;
 };
 
+struct SparseCodec {
+  using Encoder = SparseEncoder;
+  using Decoder = SparseDecoder;
+};
+
 }  // namespace dfamin

@@ -214,10 +214,12 @@ TEST(RegionsTest, SpillsRegionsOnlyIfMemoryIsShort) {
                              {.report_new_file = [&](std::string_view name, const auto&) {
                                if (name == "regions") has_region_file = true;
                              }});
-  const Automaton input = make_merging_chains(10000, 100, 10);
-  check_closures(input, kSmallRegions, 2, {.budget_bytes = 1 << 30, .scratch_space = &scratch_space});
+  const Automaton input = make_merging_chains(30000, 100, 10);
+  check_closures(input, {.min_buffer_bytes = 0}, 2,
+                 {.budget_bytes = 1 << 30, .scratch_space = &scratch_space});
   EXPECT_FALSE(has_region_file);
-  check_closures(input, kSmallRegions, 2, {.budget_bytes = 1 << 10, .scratch_space = &scratch_space});
+  check_closures(input, {.min_buffer_bytes = 0}, 2,
+                 {.budget_bytes = 1 << 10, .scratch_space = &scratch_space});
   EXPECT_TRUE(has_region_file);
 }
 

@@ -50,24 +50,24 @@ class ClosureSolver {
         state_values_(values),
         singletons_(singletons),
         raised_states_(values.size()),
-        store_(index.shard.memory.scratch_space, "values", index.buffer_bytes),
+
         earlier_values_(layout_.get_unit_count()) {}
 
   Bitmap run_passes() && {
-    std::optional<UnitExchange> incoming(index_.start_exchange());
-    std::uint64_t seed_count = incoming->finish_sending(send_sources(*incoming));
+    std::array exchanges{index_.start_exchange(), index_.start_exchange()};
+    std::uint64_t seed_count = exchanges[0].finish_sending(send_sources(exchanges[0]));
     for (unsigned pass = 0; seed_count != 0; ++pass) {
       if (pass > kMaxHopCount)
         throw CorruptDataError("a closure value has outlived the radius of its source");
-      UnitExchange outgoing = index_.start_exchange();
+      UnitExchange& incoming = exchanges[pass % 2];
+      UnitExchange& outgoing = exchanges[1 - pass % 2];
       std::uint64_t hop_count = 0;
-      index_.visit_regions([&](std::uint32_t unit) { return incoming->has_packets(unit); },
+      index_.visit_regions([&](std::uint32_t unit) { return incoming.has_packets(unit); },
                            [&](std::uint32_t unit, const Region& region) {
-                             hop_count += solve_region(unit, region, pass, *incoming, outgoing);
+                             hop_count += solve_region(unit, region, pass, incoming, outgoing);
                            });
       seed_count = outgoing.finish_sending(hop_count);
       receive_results(outgoing);
-      incoming.emplace(std::move(outgoing));
     }
     return std::move(raised_states_);
   }
@@ -130,7 +130,7 @@ class ClosureSolver {
         propagator_.propagate_values(region.predecessors, values_);
     if (pass < kMaxHopCount) {
       for (const std::uint32_t node : raised_nodes) node_values_.push_back({node, values_[node]});
-      earlier_values_[unit].push_back(store_.store_bytes(Bytes(std::as_bytes(std::span(node_values_)))));
+      earlier_values_[unit].push_back(store_.store_values(node_values_));
     }
     return send_results(unit, region, raised_nodes, outgoing);
   }
@@ -138,12 +138,9 @@ class ClosureSolver {
   /// Sets `values_` to what the earlier passes have left.
   void restore_values(std::uint32_t unit, const Region& region) {
     values_.assign(region.get_node_count(), 0);
-    Bytes storage;
-    for (const StoredBytes& stored : earlier_values_[unit]) {
-      const ByteSpan bytes = stored.read_bytes(storage);
-      for (const auto [node, value] :
-           std::span(reinterpret_cast<const NodeValue*>(bytes.data()), bytes.size() / sizeof(NodeValue)))
-        values_[node] = value;
+    Buffer<NodeValue> storage;
+    for (const StoredBuffer<NodeValue>& stored : earlier_values_[unit]) {
+      for (const auto [node, value] : stored.view_values(storage)) values_[node] = value;
     }
     std::optional<Bitmap>& singleton_nodes = known_singletons_.nodes[unit];
     if (!singleton_nodes) singleton_nodes.emplace(values_.size());
@@ -226,9 +223,9 @@ class ClosureSolver {
   std::span<ClosureValue> state_values_;
   const Bitmap& singletons_;
   Bitmap raised_states_;
-  SpillStore store_;
+  SpillStore store_ = index_.make_buffer();
   /// By unit: the `node_values_` of each earlier pass. They keep a later one from sending dominated values.
-  std::vector<std::vector<StoredBytes>> earlier_values_;
+  std::vector<std::vector<StoredBuffer<NodeValue>>> earlier_values_;
 
   Propagator propagator_;
   Buffer<ClosureValue> values_;    ///< By node of the current region.

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/pair_codec.h"
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
@@ -10,34 +12,40 @@ constexpr std::uint64_t kMaxEdgesPerState = 4;
 /// last limit is at most kMaxEdgesPerState.
 constexpr unsigned kGradeCount = 3;
 
-/// The parent that a state would choose among some of its predecessors, as a number: 0 for none, kHotParent,
-/// or the greatest result of make_candidate.
+/// A predecessor that a state may choose as its parent, or 0. From the lowest bit: the low half of the
+/// predecessor, whether it is a fork, its priority in 7 bits, and its high half. That order suits PairCodec.
 using Candidate = std::uint64_t;
-constexpr Candidate kHotParent = 1;
 
-Candidate combine_candidates(Candidate left, Candidate right) {
-  return left == kHotParent || right == kHotParent ? kHotParent : std::max(left, right);
+constexpr Candidate kForkFlag = Candidate{1} << 32;
+constexpr unsigned kPriorityShift = 33;
+constexpr unsigned kHighHalfShift = 40;
+constexpr std::uint64_t kPriorityMask = 127;
+/// Of a hot predecessor, which counts as a fork. That of a cold one is its edge count, plus kPrecedesPriority
+/// if it precedes the state. So a breadth-first or depth-first numbering gives no cycles, which would triple
+/// the exchanges of find_tree_positions.
+constexpr std::uint64_t kHotPriority = 63;
+constexpr std::uint64_t kPrecedesPriority = 16;
+
+constexpr Candidate make_candidate(std::uint64_t state, std::uint64_t priority, bool is_fork) {
+  return state >> 32 << kHighHalfShift | priority << kPriorityShift | (is_fork ? kForkFlag : 0) |
+         get_low_bits(state);
 }
 
-class CandidateFormat {
- public:
-  explicit CandidateFormat(StateCount state_count)
-      : state_count_(state_count), state_bits_(get_bit_width(state_count)) {}
+constexpr std::uint64_t get_state(Candidate candidate) {
+  return candidate >> kHighHalfShift << 32 | get_low_bits(candidate);
+}
 
-  Candidate make_candidate(StateId state, std::uint64_t edge_count, bool is_fork) const {
-    if (edge_count == 0) return kHotParent;
-    return ((edge_count - 1) << state_bits_ | (state_count_ - state)) << 1 | (is_fork ? 0U : 1U);
-  }
+constexpr Candidate choose_candidate(Candidate left, Candidate right) {
+  const auto get_order = [](Candidate candidate) {
+    return ((candidate >> kPriorityShift & kPriorityMask) << 48) +
+           ((std::uint64_t{1} << 47) - get_state(candidate));
+  };
+  return select_value(get_order(left) > get_order(right), left, right);
+}
 
-  StateId get_parent(Candidate candidate) const {
-    if (candidate == kHotParent || candidate % 2 == 0) return kNoState;
-    return state_count_ - to_id(candidate >> 1 & ((std::uint64_t{1} << state_bits_) - 1));
-  }
-
- private:
-  StateCount state_count_;
-  unsigned state_bits_;
-};
+StateId get_parent(Candidate candidate) {
+  return candidate == 0 || (candidate & kForkFlag) != 0 ? kNoState : to_id(get_state(candidate));
+}
 
 /// Sets `weight_exponents`, and `edge_counts` for the states within `max_predecessor_count`.
 void count_edges(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
@@ -86,25 +94,30 @@ Buffer<std::uint8_t> publish_cold_flags(const SweepGraph& graph, StateCount stat
 
 Buffer<StateId> choose_parents(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
                                std::span<const std::uint8_t> edge_counts, Buffer<std::uint8_t> cold_flags) {
-  const CandidateFormat format(shard.shape.state_count);
+  const Ghosts& ghosts = graph.get_ghosts();
   Buffer<Candidate> candidates(graph.get_slot_count(), 0);
   for (const Chunk& chunk : shard.chunks) {
     const RowTargets& rows = graph.list_targets(chunk, [&](Slot slot) { return cold_flags[slot] != 0; });
     for (RowOffset row = 0; row < chunk.state_count; ++row) {
       const std::span<const Slot> targets = rows.get_targets(row);
-      const Slot source = chunk.first_index + row;
-      const Candidate candidate = format.make_candidate(chunk.first_state + row, edge_counts[source],
-                                                        targets.size() > options.max_cold_target_count);
+      const StateId state = chunk.first_state + row;
+      const std::uint64_t edge_count = edge_counts[chunk.first_index + row];
+      const Candidate candidate =
+          make_candidate(state, edge_count == 0 ? kHotPriority : edge_count,
+                         edge_count == 0 || targets.size() > options.max_cold_target_count);
       for (const Slot target : targets) {
-        if (target != source) candidates[target] = combine_candidates(candidates[target], candidate);
+        const StateId target_state = ghosts.get_state(target);
+        if (target_state == state) continue;
+        const Candidate bonus = select_value(state < target_state, kPrecedesPriority << kPriorityShift, 0);
+        candidates[target] = choose_candidate(candidates[target], candidate + bonus);
       }
     }
   }
   cold_flags = {};
-  graph.get_ghosts().reduce_values(std::span(candidates), combine_candidates);
+  ghosts.reduce_values<Candidate, PairCodec>(
+      candidates, [](Candidate left, Candidate right) { return choose_candidate(left, right); });
   Buffer<StateId> parents(shard.local_state_count);
-  for (LocalCount index = 0; index < parents.size(); ++index)
-    parents[index] = format.get_parent(candidates[index]);
+  std::transform(candidates.begin(), candidates.begin() + parents.size(), parents.begin(), get_parent);
   return parents;
 }
 

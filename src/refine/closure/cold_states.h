@@ -10,8 +10,8 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 struct ColdStates {
   /// The distinct predecessors of a cold state, which has at least one. 0 for a hot state.
   Buffer<std::uint8_t> edge_counts;
-  /// Of a cold state, the predecessor that has the most predecessors itself, then the smallest. kNoState if
-  /// that is a fork, or if any predecessor is hot.
+  /// Of a cold state, the predecessor that has the most predecessors itself, then the smallest; among those
+  /// that precede the state, if there are any. kNoState if that is a fork, or if any predecessor is hot.
   Buffer<StateId> parents;
   Buffer<std::uint8_t> weight_exponents;  ///< See Regions::get_weight_exponents.
 };

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "base/pair_codec.h"
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
@@ -46,7 +48,7 @@ Buffer<PackedAddress> publish_addresses(const SweepGraph& graph, const RegionLay
     }
   }
   regions = {};
-  graph.get_ghosts().push_values(std::span(addresses));
+  graph.get_ghosts().push_values<PackedAddress, PairCodec>(addresses);
   return addresses;
 }
 
@@ -240,19 +242,19 @@ class RegionBuilder {
 
 }  // namespace
 
-void build_units(const SweepGraph& graph, Buffer<RegionId> regions, SpillStore& store, RegionIndex& index) {
+void build_units(const SweepGraph& graph, Buffer<RegionId> regions, RegionIndex& index) {
   const RegionLayout& layout = index.layout;
   UnitExchange exchange = index.start_exchange();
   {
     const Buffer<PackedAddress> addresses = publish_addresses(graph, layout, std::move(regions));
     SliceBuilder builder(graph, layout, addresses, exchange);
     for (std::uint32_t unit = 0; unit < layout.get_slices_per_rank(); ++unit)
-      index.units.push_back(store.store_bytes(builder.build_slice(unit)));
+      index.add_unit(builder.build_slice(unit));
   }
   exchange.finish_sending();
   RegionBuilder builder(layout);
   for (std::uint32_t unit = layout.get_slices_per_rank(); unit < layout.get_unit_count(); ++unit)
-    index.units.push_back(store.store_bytes(builder.build_region(exchange, unit)));
+    index.add_unit(builder.build_region(exchange, unit));
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -5,8 +5,8 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Collective: two exchanges. Fills `index.units`. `regions` has the region of each local state, or
+/// Collective: two exchanges. Adds the units to `index`. `regions` has the region of each local state, or
 /// kNoRegion.
-void build_units(const SweepGraph& graph, Buffer<RegionId> regions, SpillStore& store, RegionIndex& index);
+void build_units(const SweepGraph& graph, Buffer<RegionId> regions, RegionIndex& index);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

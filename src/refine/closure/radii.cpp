@@ -26,7 +26,7 @@ class RadiusSearch {
     UnitExchange requests = index_.start_exchange();
     for (unsigned hop_count = 0;; ++hop_count) {
       UnitExchange results = index_.start_exchange();
-      SpillStore store(index_.shard.memory.scratch_space, "radii", index_.buffer_bytes);
+
       std::uint64_t packet_count = 0;
       index_.visit_regions([&](std::uint32_t unit) { return hop_count == 0 || requests.has_packets(unit); },
                            [&](std::uint32_t unit, const Region& region) {
@@ -34,8 +34,7 @@ class RadiusSearch {
                              search_region(region, radii);
                              packet_count += report_members(unit, region, radii, results);
                              if (hop_count < kMaxHopCount)
-                               node_radii_[unit] =
-                                   store.store_bytes(std::move(radii).reinterpret_as<std::byte>());
+                               node_radii_[unit] = store_.store_values(std::move(radii));
                            });
       const bool is_last_pass = results.finish_sending(packet_count) == 0 || hop_count == kMaxHopCount;
       Buffer<Radius> increments(radii_.size(), 0);
@@ -52,9 +51,7 @@ class RadiusSearch {
  private:
   /// Returns the radii of the members as last reported, and the current ones of the outer nodes.
   Buffer<Radius> read_node_radii(std::uint32_t unit, const Region& region, UnitExchange& requests) {
-    Bytes storage;
-    auto radii = Bytes(node_radii_[unit].read_bytes(storage)).reinterpret_as<Radius>();
-    node_radii_[unit] = StoredBytes();
+    Buffer<Radius> radii = node_radii_[unit].take_values();
     if (radii.empty()) radii.assign(region.get_node_count(), 0);
     requests.take_packets(unit, [&](SliceId slice, Bytes records) {
       std::uint32_t node = find_run(region.runs, slice).get_member_end();
@@ -117,7 +114,8 @@ class RadiusSearch {
 
   const RegionIndex& index_;
   Buffer<Radius> radii_;
-  std::vector<StoredBytes> node_radii_;  ///< By unit.
+  SpillStore store_ = index_.make_buffer();
+  std::vector<StoredBuffer<Radius>> node_radii_;  ///< By unit.
   AdjacencyBuilder adjacency_;
   Propagator propagator_;
   Buffer<ClosureValue> values_;

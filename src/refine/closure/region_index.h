@@ -55,7 +55,18 @@ struct Region {
 
 /// The units of one rank.
 struct RegionIndex {
+  /// The units stay in memory while they fit `unit_bytes`.
+  RegionIndex(const Shard& shard, RegionLayout layout, std::uint64_t unit_bytes, std::uint64_t buffer_bytes)
+      : shard(shard),
+        layout(std::move(layout)),
+        buffer_bytes(buffer_bytes),
+        store_({unit_bytes, shard.memory.scratch_space}, "regions") {}
+
+  /// In the order of the units.
+  void add_unit(Bytes bytes) { units_.push_back(store_.store_values(std::move(bytes))); }
+
   UnitExchange start_exchange() const { return {shard, layout.get_unit_count(), buffer_bytes}; }
+  SpillStore make_buffer() const { return SpillStore({buffer_bytes, shard.memory.scratch_space}, "values"); }
 
   /// Calls `visit(unit, slice)` for each unit for which `is_selected(unit)` holds.
   void visit_slices(auto is_selected, auto visit) const {
@@ -72,16 +83,18 @@ struct RegionIndex {
   const Shard& shard;
   RegionLayout layout;
   std::uint64_t buffer_bytes;  ///< For each kind of temporary data.
-  std::vector<StoredBytes> units = {};
 
  private:
   template <typename View>
   void visit_units(std::uint32_t first, std::uint32_t end, auto is_selected, auto visit) const {
     Bytes storage;
     for (std::uint32_t unit = first; unit < end; ++unit) {
-      if (is_selected(unit)) visit(unit, View::view_bytes(units[unit].read_bytes(storage)));
+      if (is_selected(unit)) visit(unit, View::view_bytes(units_[unit].view_values(storage)));
     }
   }
+
+  SpillStore store_;
+  std::vector<StoredBuffer<std::byte>> units_;
 };
 
 inline constexpr auto kSelectAllUnits = [](std::uint32_t /*unit*/) { return true; };

@@ -37,10 +37,9 @@ Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOption
   const std::uint64_t buffer_bytes =
       std::max({spare_bytes / kBufferCount, kMinBufferBytesPerState * shard.local_state_count,
                 std::uint64_t{options.min_buffer_bytes}});
-  index_ =
-      std::make_unique<RegionIndex>(RegionIndex{shard, {shard, cuts.get_weights(), options}, buffer_bytes});
-  SpillStore store(shard.memory.scratch_space, "regions", spare_bytes);
-  build_units(graph, std::move(regions), store, *index_);
+  index_ = std::make_unique<RegionIndex>(shard, RegionLayout(shard, cuts.get_weights(), options), spare_bytes,
+                                         buffer_bytes);
+  build_units(graph, std::move(regions), *index_);
 
   shard.report_step({"computing radii"});
   radii_ = compute_radii(*index_);

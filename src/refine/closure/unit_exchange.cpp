@@ -13,7 +13,7 @@ UnitExchange::UnitExchange(const Shard& shard, std::uint32_t unit_count, std::ui
     : shard_(shard),
       buffer_bytes_(buffer_bytes),
       outbox_(shard.rank_count),
-      store_(shard.memory.scratch_space, "packets", buffer_bytes),
+      store_({buffer_bytes, shard.memory.scratch_space}, "packets"),
       inboxes_(unit_count) {}
 
 void UnitExchange::send_bytes(UnitAddress address, std::uint32_t key, ByteSpan bytes) {
@@ -51,8 +51,9 @@ std::vector<Summary> UnitExchange::exchange_packets(const Summary& summary) {
     message = {};
   }
   for (std::size_t unit = 0; unit < inboxes_.size(); ++unit) {
-    if (!unit_packets[unit].empty())
-      inboxes_[unit].push_back(store_.store_bytes(std::move(unit_packets[unit])));
+    if (unit_packets[unit].empty()) continue;
+    unit_packets[unit].shrink_to_fit();
+    inboxes_[unit].push_back(store_.store_values(std::move(unit_packets[unit])));
   }
   return std::move(delivery.summaries);
 }

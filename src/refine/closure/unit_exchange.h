@@ -3,7 +3,7 @@
 #include "base/record_codec.h"
 #include "base/varint.h"
 #include "refine/closure/region_layout.h"
-#include "refine/closure/spill_store.h"
+#include "refine/split/spill_store.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -25,22 +25,15 @@ class UnitExchange {
 
   bool has_packets(std::uint32_t unit) const { return !inboxes_[unit].empty(); }
 
-  /// Calls `visit(key, bytes)` for each packet to `unit`, with the bytes of its records. The packets of one
-  /// rank keep their order.
-  void visit_packets(std::uint32_t unit, auto visit) const {
-    Bytes storage;
-    for (const StoredBytes& packets : inboxes_[unit]) {
-      for (ByteReader reader(packets.read_bytes(storage)); !reader.get_remaining().empty();) {
+  /// Calls `visit(key, records)` for each packet to `unit`, with the bytes of its records, and frees it.
+  void take_packets(std::uint32_t unit, auto visit) {
+    for (StoredBuffer<std::byte>& stored_packets : std::exchange(inboxes_[unit], {})) {
+      const Bytes packets = stored_packets.take_values();
+      for (ByteReader reader(packets); !reader.get_remaining().empty();) {
         const auto key = narrow_cast(read_varint(reader));
         visit(key, decode_records(reader.read_bytes(read_varint(reader))));
       }
     }
-  }
-
-  /// The same, and then frees the packets.
-  void take_packets(std::uint32_t unit, auto visit) {
-    visit_packets(unit, visit);
-    inboxes_[unit].clear();
   }
 
  private:
@@ -52,7 +45,7 @@ class UnitExchange {
   Outbox<std::byte> outbox_;
   std::uint64_t outbox_bytes_ = 0;
   SpillStore store_;
-  std::vector<std::vector<StoredBytes>> inboxes_;  ///< By unit.
+  std::vector<std::vector<StoredBuffer<std::byte>>> inboxes_;  ///< By unit.
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -7,7 +7,7 @@ std::unique_ptr<ScratchRecord> SpillStore::spill_bytes(ByteSpan bytes) {
   constexpr std::uint64_t kMaxFileBytes = 16 << 20;
   if (bytes.size() < ScratchRecord::kPageBytes) return nullptr;
   if (!writer_ || file_bytes_ >= kMaxFileBytes) {
-    writer_.emplace(memory_.scratch_space, "keys");
+    writer_.emplace(memory_.scratch_space, content_name_);
     file_bytes_ = 0;
   }
   std::optional<ScratchRecord> record = writer_->append_record(bytes);

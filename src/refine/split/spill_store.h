@@ -36,10 +36,12 @@ class StoredBuffer {
   std::unique_ptr<ScratchRecord> record_;
 };
 
-/// Holds the arrays that a round writes in one step and reads in a later one. It must outlive them.
+/// Holds arrays that one step writes and later ones read. It must outlive them.
 class SpillStore {
  public:
-  explicit SpillStore(const RankMemory& memory) : memory_(memory), max_held_bytes_(memory.budget_bytes) {}
+  /// `content_name` is that of ScratchWriter.
+  explicit SpillStore(const RankMemory& memory, const char* content_name = "keys")
+      : memory_(memory), content_name_(content_name), max_held_bytes_(memory.budget_bytes) {}
   SpillStore(const SpillStore&) = delete;
 
   /// From now on, arrays stay in memory only while they take less than what `used_bytes` leave of the budget.
@@ -62,6 +64,7 @@ class SpillStore {
   std::unique_ptr<ScratchRecord> spill_bytes(ByteSpan bytes);
 
   RankMemory memory_;
+  const char* content_name_;
   std::uint64_t max_held_bytes_;
   std::uint64_t held_bytes_ = 0;
   std::optional<ScratchWriter> writer_;

@@ -87,19 +87,15 @@ std::vector<Summary> Ghosts::exchange_with_summary(Outbox<std::byte>& messages,
   return std::move(delivery.summaries);
 }
 
-void Ghosts::exchange_slices(std::size_t value_size,
-                             absl::FunctionRef<void(Rank, Slice, SparseEncoder&)> encode_message,
+void Ghosts::exchange_slices(std::size_t value_size, absl::FunctionRef<Bytes(Rank, Slice)> encode_message,
                              MessageExchange exchange_first_slice,
                              absl::FunctionRef<void(Rank, ByteSpan)> apply_message) const {
   const std::uint64_t slice_count =
       std::min(1 + max_ghosts_per_mib_ * value_size * kSlicesPerBudget / kMib, kMaxSliceCount);
-  SparseEncoder encoder;
   for (std::uint64_t index = 0; index < slice_count; ++index) {
     Outbox<std::byte> messages(shard_.rank_count);
-    for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
-      encode_message(rank, {index, slice_count}, encoder);
-      messages[rank] = encoder.take_bytes();
-    }
+    for (Rank rank = 0; rank < shard_.rank_count; ++rank)
+      messages[rank] = encode_message(rank, {index, slice_count});
     if (index == 0) {
       exchange_first_slice(messages);
     } else {

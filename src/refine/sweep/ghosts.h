@@ -16,9 +16,9 @@ using MessageExchange = absl::FunctionRef<void(Outbox<std::byte>& messages)>;
 /// The *ghosts* of a rank are the targets of its rows that other ranks own. They have the slots from
 /// Shard::local_state_count on. Both ends know their order, so a message has no addresses.
 ///
-/// The operations take an array with an element for each slot. Zeros are not sent, and small values cost
-/// least. An operation takes one exchange, or more if memory is short. It calls `exchange_messages` exactly
-/// once.
+/// The operations take an array with an element for each slot. With SparseCodec, zeros are not sent, and
+/// small values cost least; base/pair_codec.h has the alternative. An operation takes one exchange, or more
+/// if memory is short. It calls `exchange_messages` exactly once.
 class Ghosts {
  public:
   /// Collective: one exchange. `states` is the result of SlotTable::assign_slots.
@@ -37,10 +37,11 @@ class Ghosts {
   std::uint64_t get_memory_bytes() const;
 
   /// Collective. Sets the element of each ghost to that of its state at the owner.
-  template <std::unsigned_integral Value>
+  template <std::unsigned_integral Value, typename Codec = SparseCodec>
   void push_values(std::span<Value> values, MessageExchange exchange_messages) const {
     std::ranges::fill(values.subspan(shard_.local_state_count), 0);
-    const auto encode_message = [&](Rank rank, Slice slice, SparseEncoder& encoder) {
+    typename Codec::Encoder encoder;
+    const auto encode_message = [&](Rank rank, Slice slice) {
       const ChunkedList<std::uint32_t>& list = subscriptions_[rank];
       const std::uint16_t* offsets = list.get_offsets().data();
       list.for_each_run(slice.get_first(list.get_size()), slice.get_end(list.get_size()),
@@ -50,10 +51,11 @@ class Ghosts {
                             return chunk_values[offsets[position]];
                           });
                         });
+      return encoder.take_bytes();
     };
     const auto apply_message = [&](Rank rank, ByteSpan message) {
       Value* ghost_values = values.data() + first_slots_[rank];
-      SparseDecoder(message, get_ghost_count(rank))
+      typename Codec::Decoder(message, get_ghost_count(rank))
           .for_each_value([=](std::uint32_t position, std::uint64_t value) {
             ghost_values[position] = static_cast<Value>(value);
           });
@@ -62,28 +64,30 @@ class Ghosts {
   }
 
   /// Returns the `summary` of every rank.
-  template <std::unsigned_integral Value>
+  template <std::unsigned_integral Value, typename Codec = SparseCodec>
   std::vector<Summary> push_values(std::span<Value> values, const Summary& summary = {}) const {
     std::vector<Summary> summaries;
-    push_values(values,
-                [&](Outbox<std::byte>& messages) { summaries = exchange_with_summary(messages, summary); });
+    push_values<Value, Codec>(
+        values, [&](Outbox<std::byte>& messages) { summaries = exchange_with_summary(messages, summary); });
     return summaries;
   }
 
   /// Collective. Folds the element of each ghost into that of its state at the owner. `combine(left, right)`
   /// must be commutative and associative, with 0 as its identity. Returns the `summary` of every rank.
-  template <std::unsigned_integral Value, typename Combine>
+  template <std::unsigned_integral Value, typename Codec = SparseCodec, typename Combine>
   std::vector<Summary> reduce_values(std::span<Value> values, Combine combine,
                                      const Summary& summary = {}) const {
-    const auto encode_message = [&](Rank rank, Slice slice, SparseEncoder& encoder) {
+    typename Codec::Encoder encoder;
+    const auto encode_message = [&](Rank rank, Slice slice) {
       const Value* ghost_values = values.data() + first_slots_[rank];
       encoder.add_values(slice.get_first(get_ghost_count(rank)), slice.get_end(get_ghost_count(rank)),
                          [=](std::size_t position) { return ghost_values[position]; });
+      return encoder.take_bytes();
     };
     const auto apply_message = [&](Rank rank, ByteSpan message) {
       const ChunkedList<std::uint32_t>& list = subscriptions_[rank];
       const auto* run = list.get_runs().data();
-      SparseDecoder(message, list.get_size())
+      typename Codec::Decoder(message, list.get_size())
           .for_each_value([&](std::uint32_t position, std::uint64_t value) {
             while (run->end <= position) ++run;
             Value& total = values[run->base + list.get_offsets()[position]];
@@ -114,8 +118,7 @@ class Ghosts {
   Outbox<std::byte> encode_requests();
   void add_subscriptions(Rank subscriber, ByteSpan request);
   std::vector<Summary> exchange_with_summary(Outbox<std::byte>& messages, const Summary& summary) const;
-  void exchange_slices(std::size_t value_size,
-                       absl::FunctionRef<void(Rank, Slice, SparseEncoder&)> encode_message,
+  void exchange_slices(std::size_t value_size, absl::FunctionRef<Bytes(Rank, Slice)> encode_message,
                        MessageExchange exchange_first_slice,
                        absl::FunctionRef<void(Rank, ByteSpan)> apply_message) const;
 
