@@ -5,6 +5,7 @@
 
 #include "api/jump_mode.h"
 #include "automaton/renumbering.h"
+#include "refine/closure/region_options.h"
 
 namespace dfamin {
 
@@ -22,6 +23,11 @@ struct RefineOptions {
   /// The plain rounds that justify a jump. See jumps/jump_schedule.h.
   std::uint32_t rounds_per_jump = 1024;
   RenumberingMode renumbering_mode = RenumberingMode::kAutomatic;
+  /// Smaller inputs take index rounds from the start: on few machines, their narrow rounds cost little.
+  std::uint64_t min_swept_state_count = UINT64_MAX;
+  /// Index rounds follow this many sweep rounds. Each adds at most one level to kMaxLineageDepth.
+  std::uint32_t max_sweep_round_count = 64;
+  RegionOptions regions;
   /// The keys of a block that was born with at least this many members may be spread over all ranks.
   std::uint32_t heavy_block_size = 1U << 14;
   /// A rank sends about this many records in one exchange, at most.

@@ -12,11 +12,12 @@ StateMap find_state_map(const RefineContext& context, ShardCache& cache) {
     context.report_phase(Phase::kOutput);
     return StateMap(context);
   }
-  Partition partition = run_rounds(context, find_reachable_states(context), cache.indexes);
+  CertificateRecorder recorder(context);
+  Partition partition = run_rounds(context, find_reachable_states(context), cache.indexes, recorder);
   cache.indexes.clear();
   context.report_phase(Phase::kOutput);
   context.shard.report_step({"numbering the result"});
-  return {context, std::move(partition), BlockRecords()};
+  return {context, std::move(partition), recorder.take_records()};
 }
 
 }  // namespace

@@ -1,16 +1,17 @@
 // The per-state arrays that the steps of a sweep round share. A round has these steps:
 //
-//   1. The child indexes travel to the ghosts.
-//   2. A closure writes `values`, or a path hash returns a term for each state, or neither runs.
-//   3. The sweep makes a key for each touched state.
-//   4. The split writes `blocks`, `parent_blocks`, `source_radii` and the local `child_indexes`.
-//   5. The certificate and the votes read the outcome. `values` and the ghosts are still those of step 2.
+//   1. A closure writes `values`, or a path hash returns a term for each state, or neither runs.
+//   2. The sweep makes a key for each touched state.
+//   3. The split writes `blocks`, `parent_blocks`, `source_radii` and the local `child_indexes`.
+//   4. The certificate and the votes read the outcome. `values` and the ghosts are still those of step 1.
+//   5. The child indexes travel to the ghosts.
 //
 // A recovery restores everything except `values` and the flags in kRoundFlags, so a step may carry nothing
 // else from one round to the next.
 #pragma once
 
 #include "refine/blocks.h"
+#include "refine/closure/closure_value.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -22,20 +23,14 @@ enum StateFlag : std::uint8_t {
   kIsHeavy = 4,  ///< Its block has SizeClass::kHeavy.
   /// Set by the closure: it has raised the value above that of the state's own source, or above 0.
   kHasRisen = 8,
-  /// Set by the sweep: the round before this one renumbered the state.
+  /// Set by the split: the round before this one renumbered the state.
   kWasRenumbered = 16,
   /// Set by the split: the state was touched, and some members of its block were not.
   kLeftRemainder = 32,
-  /// The rounds neither read nor write these two. They are clear at the start of an epoch.
-  kFirstClosureFlag = 64,
-  kSecondClosureFlag = 128,
 };
 
 /// Cleared before step 1.
 inline constexpr std::uint8_t kRoundFlags = kHasRisen | kWasRenumbered | kLeftRemainder;
-
-/// See "Regions" in docs/algorithm.md.
-using Radius = std::uint16_t;
 
 struct SweepStates {
   bool is_alone(LocalIndex index) const { return (flags[index] & kIsAlone) != 0; }
@@ -51,7 +46,7 @@ struct SweepStates {
   IndexedBuffer<LocalIndex, Radius> source_radii;
   /// The solution of the distance equation, including the sources. The closure allocates it. Empty in a round
   /// without a closure.
-  IndexedBuffer<LocalIndex, std::uint32_t> values;
+  IndexedBuffer<LocalIndex, ClosureValue> values;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

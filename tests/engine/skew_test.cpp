@@ -59,7 +59,8 @@ TEST(Skew, SpreadsTheEqualFingerprintsOfDifferentBlocks) {
     Bitmap is_reachable(context.shard.local_state_count);
     for (std::size_t index = 0; index < context.shard.local_state_count; ++index) is_reachable.set_bit(index);
     std::vector<EdgeIndex> indexes;
-    run_rounds(context, is_reachable, indexes);
+    CertificateRecorder recorder(context);
+    run_rounds(context, is_reachable, indexes, recorder);
     EXPECT_EQ(context.checkpoint.progress.block_count, kStateCount);
     received_bytes[context.shard.rank] = communicator.get_received_bytes();
   });
@@ -83,7 +84,8 @@ TEST(Skew, ReplaysALargeLogSegmentInBatches) {
 
     Partition partition(shard.local_state_count, StateBlock{.block = kRootBlock});
     const std::uint64_t old_count = communicator.get_operation_count();
-    replay_log(context, partition);
+    CertificateRecorder recorder(context);
+    replay_log(context, partition, recorder);
     EXPECT_GE(communicator.get_operation_count() - old_count,
               kRoundCount * kStateCount / options.batch_record_count);
     EXPECT_EQ(std::ranges::count(partition, BlockId(kRoundCount), &StateBlock::block), partition.size());

@@ -61,6 +61,7 @@ class IndexRounds {
     if (keys.key_count > context_.shard.local_state_count / kMaxPeakKeySpacing) release_memory();
     // 3. Split, and 4. number.
     last_round_ = split_blocks(std::move(keys), plan);
+    rounds_.finish_records([&](LocalIndex index) { return partition_.get_state_block(index).block; });
     rounds_.finish_round(
         last_round_.totals.new_block_count,
         last_round_.pending.all_changes ? 0 : StateCount{last_round_.totals.renumbered_size});

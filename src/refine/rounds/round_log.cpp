@@ -15,6 +15,9 @@ constexpr std::size_t kFullSegmentBytes = 8 << 20;
 /// The checkpoint is rewritten at each commit, so a list of more segments moves to an index segment.
 constexpr std::size_t kMaxListedSegmentCount = 64;
 
+/// The first byte of a section.
+enum class SectionKind : std::uint8_t { kUpdates, kRecords };
+
 enum PiggybackFlag : std::uint32_t { kCutRequested = 1, kWriteInProgress = 2 };
 
 bool is_pending(const std::future<SegmentRef>& write) {
@@ -51,14 +54,17 @@ class SectionReader {
 
   bool has_more() const { return unread_count_ != 0 || !sections_.get_remaining().empty(); }
 
-  void read_updates(Buffer<MemberUpdate>& updates) {
+  /// Sets `updates` to those of the next section, or passes its records to `recorder`.
+  void read_next(Buffer<MemberUpdate>& updates, CertificateRecorder& recorder) {
     if (sections_.get_remaining().empty()) {
       segment_ = {};
       segment_ = segments_.read_next();
       sections_ = ByteReader(segment_.bytes);
       --unread_count_;
     }
-    read_section(sections_, updates);
+    if (sections_.read_value<SectionKind>() == SectionKind::kUpdates) return read_section(sections_, updates);
+    updates.clear();
+    recorder.restore_records(read_sized_bytes(sections_));
   }
 
  private:
@@ -87,6 +93,17 @@ void RoundLog::append_updates(std::span<const MemberUpdate> updates) {
   if (!context_.shard.profile.is_resumable) return;
   updates_.append(updates);
   if (updates_.size() >= kSectionUpdateCount) encode_updates();
+  write_full_segment();
+}
+
+void RoundLog::append_records(ByteSpan records) {
+  if (records.empty() || !context_.shard.profile.is_resumable) return;
+  sections_.push_back(static_cast<std::byte>(SectionKind::kRecords));
+  append_sized_bytes(sections_, records);
+  write_full_segment();
+}
+
+void RoundLog::write_full_segment() {
   if (sections_.size() >= kFullSegmentBytes) writes_.push_back(start_write(std::move(sections_)));
 }
 
@@ -142,7 +159,9 @@ void RoundLog::flush_rounds() {
 }
 
 void RoundLog::encode_updates() {
-  if (!updates_.empty()) append_section(sections_, updates_);
+  if (updates_.empty()) return;
+  sections_.push_back(static_cast<std::byte>(SectionKind::kUpdates));
+  append_section(sections_, updates_);
   updates_.clear();
 }
 
@@ -232,7 +251,7 @@ void RoundLog::commit_cut(std::span<const Bytes> reports) {
   context_.sink.commit_checkpoint(cut.checkpoint);
 }
 
-void replay_log(const RefineContext& context, Partition& partition) {
+void replay_log(const RefineContext& context, Partition& partition, CertificateRecorder& recorder) {
   constexpr std::uint64_t kEncodedUpdateBytes = 4;
   context.shard.report_step({"replaying the log"});
   const Shard& shard = context.shard;
@@ -243,7 +262,7 @@ void replay_log(const RefineContext& context, Partition& partition) {
     Buffer<MemberUpdate> updates;
     for (std::size_t count = 0; reader.has_more() && count < context.options.batch_record_count;
          count += updates.size()) {
-      reader.read_updates(updates);
+      reader.read_next(updates, recorder);
       for (const MemberUpdate& update : updates)
         outbox[shard.placement.locate_state(update.state).rank].push_back(update);
     }

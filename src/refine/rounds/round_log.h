@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/hash.h"
-#include "refine/context.h"
+#include "refine/certificate/certificate_recorder.h"
 #include "refine/partition.h"
 #include "refine/rounds/state_changes.h"
 #include "refine/split/piggyback.h"
@@ -26,6 +26,9 @@ class RoundLog {
   void append_shared_updates(std::span<const MemberUpdate> updates) {
     if (context_.shard.rank == mix_bits(cut_count_) % context_.shard.rank_count) append_updates(updates);
   }
+
+  /// For the result of CertificateRecorder::finish_round.
+  void append_records(ByteSpan records);
 
   /// Returns what the next exchange should carry.
   Piggyback prepare_piggyback();
@@ -52,6 +55,7 @@ class RoundLog {
   };
 
   void encode_updates();
+  void write_full_segment();
   std::future<SegmentRef> start_write(Bytes content) const;
   bool is_early_cut_due() const;
   void start_cut();
@@ -79,7 +83,7 @@ class RoundLog {
 };
 
 /// Collective. Applies the log of `context.checkpoint` to `partition`, in which all reachable states have
-/// block 0. The order of the updates does not matter.
-void replay_log(const RefineContext& context, Partition& partition);
+/// block 0. The order of the updates does not matter. Gives `recorder` the logged records.
+void replay_log(const RefineContext& context, Partition& partition, CertificateRecorder& recorder);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

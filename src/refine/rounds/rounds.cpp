@@ -2,22 +2,23 @@
 
 #include "refine/index/row_sample.h"
 #include "refine/rounds/index_rounds.h"
+#include "refine/rounds/sweep_rounds.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// Collective. Returns the partition after the rounds of the checkpoint.
-Partition restore_partition(const RefineContext& context, const Bitmap& is_reachable,
-                            StateCount reachable_count) {
+Partition restore_partition(const RoundSequence& rounds, const Bitmap& is_reachable) {
+  const RefineContext& context = rounds.context;
   const SizeClass root_class =
-      reachable_count < context.options.heavy_block_size ? SizeClass::kLight : SizeClass::kHeavy;
+      rounds.reachable_count < context.options.heavy_block_size ? SizeClass::kLight : SizeClass::kHeavy;
   Partition partition(context.shard.local_state_count);
   for (LocalIndex index{}; index < partition.size(); ++index) {
     const StateId state = context.shard.get_state(index);
     partition[index] = is_reachable.test_bit(index) ? StateBlock{state, kRootBlock, kNoBlock, root_class}
                                                     : StateBlock{state};
   }
-  if (context.checkpoint.progress.round > 0) replay_log(context, partition);
+  if (context.checkpoint.progress.round > 0) replay_log(context, partition, rounds.recorder);
   return partition;
 }
 
@@ -32,12 +33,20 @@ StateId count_reachable_states(const Shard& shard, const Bitmap& is_reachable) {
 }  // namespace
 
 Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
-                     std::vector<EdgeIndex>& indexes) {
+                     std::vector<EdgeIndex>& indexes, CertificateRecorder& recorder) {
   context.report_phase(Phase::kIndex);
-  RoundSequence rounds{context, count_reachable_states(context.shard, is_reachable)};
-  const auto get_partition = [&] { return restore_partition(context, is_reachable, rounds.reachable_count); };
-  if (rounds.is_stable()) return get_partition();
-  return run_index_rounds(rounds, get_partition, indexes, has_shared_targets(context));
+  RoundSequence rounds{context, recorder, count_reachable_states(context.shard, is_reachable)};
+  const auto restore = [&] { return restore_partition(rounds, is_reachable); };
+  if (rounds.is_stable()) return restore();
+  const bool is_compressible = has_shared_targets(context);
+  if (!is_compressible || !allows_sweep_round(context))
+    return run_index_rounds(rounds, restore, indexes, is_compressible);
+
+  indexes.clear();
+  Partition partition = run_sweep_rounds(rounds, restore);
+  if (rounds.is_stable()) return partition;
+  return run_index_rounds(
+      rounds, [&] { return std::move(partition); }, indexes, is_compressible);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

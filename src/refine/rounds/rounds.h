@@ -1,21 +1,22 @@
-// Partition refinement in Moore's synchronized rounds, with Hopcroft's smaller-half rule.
+// Partition refinement in synchronized rounds.
 //
-// The simplest correct model: in each round, split every block by the blocks of its members' targets, until
-// no block splits. This engine computes the same partition after each round, but visits only the transitions
-// into states that the last round renumbered, and it never renumbers the largest subblock of a block. The
-// total work is O(transitions * log(states)), whatever the number of rounds.
+// The simplest correct model is Moore's: in each round, split every block by the blocks of its members'
+// targets, until no block splits. Each round here does at least that. A large input with shared targets
+// starts with sweep rounds (sweep_rounds.h). Other inputs, and those that many sweep rounds do not finish,
+// take index rounds (index_rounds.h).
 #pragma once
 
 #include "refine/bitmap.h"
-#include "refine/context.h"
+#include "refine/certificate/certificate_recorder.h"
 #include "refine/index/edge_index.h"
 #include "refine/partition.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Continues from the rounds in `context.checkpoint`, and returns the coarsest stable partition
-/// of the reachable states. `indexes` may hold those of an earlier epoch.
+/// of the reachable states. `indexes` may hold those of an earlier epoch. `recorder` gets the records of all
+/// rounds.
 Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
-                     std::vector<EdgeIndex>& indexes);
+                     std::vector<EdgeIndex>& indexes, CertificateRecorder& recorder);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

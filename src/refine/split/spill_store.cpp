@@ -1,6 +1,6 @@
 #include "refine/split/spill_store.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 std::unique_ptr<ScratchRecord> SpillStore::spill_bytes(ByteSpan bytes) {
   // A file is deleted with its last record, so small files return the disk space early.
@@ -16,4 +16,4 @@ std::unique_ptr<ScratchRecord> SpillStore::spill_bytes(ByteSpan bytes) {
   return std::make_unique<ScratchRecord>(*std::move(record));
 }
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

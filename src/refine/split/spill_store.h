@@ -2,9 +2,10 @@
 
 #include <memory>
 
+#include "rows/ids.h"
 #include "shard/rank_memory.h"
 
-namespace dfamin {
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// An array that a SpillStore holds in memory or in a scratch file. Reads throw ScratchError.
 template <typename T>
@@ -71,4 +72,4 @@ class SpillStore {
   std::uint64_t file_bytes_ = 0;
 };
 
-}  // namespace dfamin
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,0 +1,118 @@
+#include "refine/rounds/sweep_partition.h"
+
+#include "refine/rounds/restored_partition.h"
+#include "shard/gather.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+constexpr std::size_t kUpdateGroupSize = 1024;
+constexpr std::uint8_t kSizeFlags = kIsAlone | kIsLeaf | kIsHeavy;
+/// By SizeClass.
+constexpr std::array<std::uint8_t, 4> kClassFlags{kIsAlone | kIsLeaf, kIsAlone, 0, kIsHeavy};
+
+std::uint8_t get_class_flags(SizeClass size_class) {
+  return kClassFlags[static_cast<std::size_t>(size_class)];
+}
+
+SizeClass get_size_class(std::uint8_t flags) {
+  return static_cast<SizeClass>(std::ranges::find(kClassFlags, flags & kSizeFlags) - kClassFlags.begin());
+}
+
+/// The weights of Regions add up to at most 1.25 times the state count. Returns by how much their exponents
+/// must fall for the sum to fit the narrowest IDs of `shape`, so that both widths number equally.
+unsigned choose_weight_shift(const Shape& shape) {
+  const std::uint64_t state_count = shape.state_count;
+  if (get_id_width(state_count) != IdWidth::k32 || state_count + state_count / 3 <= UINT32_MAX) return 0;
+  return get_bit_width(2 * state_count / (UINT32_MAX - state_count));
+}
+
+}  // namespace
+
+SweepPartition::SweepPartition(const RefineContext& context, const Regions& regions, Slot slot_count,
+                               Partition partition)
+    : shard_(context.shard),
+      radii_(regions.get_radii()),
+      weight_exponents_(regions.get_weight_exponents()),
+      weight_shift_(choose_weight_shift(shard_.shape)),
+      block_table_(shard_, /*needs_holders=*/false) {
+  fill_block_table(
+      context, partition,
+      [&](LocalIndex index) { return compute_weight(weight_exponents_[index], weight_shift_); },
+      block_table_);
+  states_.child_indexes.assign(slot_count, 0);
+  find_child_indexes(context, partition, [&](LocalIndex index, StateId child_index) {
+    states_.child_indexes[index] = child_index;
+  });
+  states_.source_radii.assign(partition.size(), 0);
+  find_new_block_minimums(
+      context, partition, [&](LocalIndex index) -> StateId { return radii_[index]; },
+      [&](LocalIndex index, StateId radius) { states_.source_radii[index] = narrow_cast<Radius>(radius); });
+
+  states_.blocks.resize(partition.size());
+  states_.parent_blocks.resize(partition.size());
+  states_.flags.resize(partition.size());
+  for (LocalIndex index{}; index < partition.size(); ++index) {
+    states_.blocks[index] = partition[index].block;
+    states_.parent_blocks[index] = partition[index].parent_block;
+    states_.flags[index] = get_class_flags(partition[index].size_class);
+  }
+}
+
+LocalCount SweepPartition::apply_split(BlockSplit& split, RoundLog& log) {
+  BlockId* const blocks = states_.blocks.data();
+  BlockId* const parent_blocks = states_.parent_blocks.data();
+  std::uint8_t* const flags = states_.flags.data();
+  StateId* const child_indexes = states_.child_indexes.data();
+  Radius* const source_radii = states_.source_radii.data();
+  const std::size_t state_count = shard_.local_state_count;
+  for (std::size_t index = 0; index < state_count; ++index)
+    flags[index] |= child_indexes[index] != 0 ? kWasRenumbered : 0;
+  std::fill_n(child_indexes, state_count, 0);
+  std::fill_n(source_radii, state_count, 0);
+
+  LocalCount change_count = 0;
+  split.apply_assignments([&](std::span<TouchedState> states, std::span<const Assignment> assignments) {
+    std::array<MemberUpdate, kUpdateGroupSize> updates;
+    for (std::size_t first = 0; first < states.size(); first += kUpdateGroupSize) {
+      MemberUpdate* end = updates.data();
+      // Whether a state gets a new block is unpredictable, so this loop does not branch on it.
+      for (std::size_t item = first; item < std::min(first + kUpdateGroupSize, states.size()); ++item) {
+        __builtin_prefetch(
+            &assignments[states[std::min(item + kPrefetchDistance, states.size() - 1)].key_index]);
+        const LocalIndex index(std::uint32_t{states[item].position});
+        const Assignment assignment = assignments[states[item].key_index];
+        const bool is_new = assignment.has_new_block();
+        const bool has_effect = (assignment.child_index | StateId{!can_split(assignment.size_class)}) != 0;
+        const StateId old_block = blocks[index];
+        blocks[index] = BlockId(select_value<StateId>(is_new, assignment.get_block(), old_block));
+        parent_blocks[index] = BlockId(select_value<StateId>(is_new, old_block, parent_blocks[index]));
+        child_indexes[index] = assignment.child_index;
+        source_radii[index] = static_cast<Radius>(assignment.radius);
+        flags[index] = select_value<std::uint8_t>(
+                           has_effect, (flags[index] & ~kSizeFlags) | get_class_flags(assignment.size_class),
+                           flags[index]) |
+                       assignment.leaves_remainder * kLeftRemainder;
+        *end = {shard_.get_state(index), blocks[index], assignment.size_class};
+        end += static_cast<std::size_t>(has_effect);
+        change_count += static_cast<LocalCount>(is_new);
+      }
+      log.append_updates({updates.data(), end});
+    }
+  });
+  return change_count;
+}
+
+Partition SweepPartition::take_partition() {
+  const SweepStates states{std::move(states_.blocks), std::move(states_.parent_blocks),
+                           std::move(states_.flags)};
+  states_ = {};
+  Partition partition(states.blocks.size());
+  for (LocalIndex index{}; index < partition.size(); ++index) {
+    partition[index] = {shard_.get_state(index), states.blocks[index], states.parent_blocks[index],
+                        get_size_class(states.flags[index])};
+  }
+  return partition;
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

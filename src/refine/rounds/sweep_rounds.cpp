@@ -1,0 +1,170 @@
+#include "refine/rounds/sweep_rounds.h"
+
+#include "refine/closure/closure_step.h"
+#include "refine/rounds/sweep_partition.h"
+#include "refine/split/splitter.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+/// The SweepPartition, the terms of a round and the regions, beside the child indexes.
+constexpr std::uint64_t kResidentBytesPerState = 26 + 3 * sizeof(StateId);
+/// A rank with this many states takes seconds for a round. Waiting for the log then costs less than repeating
+/// a second round after a fault.
+constexpr std::uint64_t kMinFlushedStateCount = 1U << 23;
+
+enum PushCounter { kChangeCount, kRisenCount };
+
+class SweepRounds {
+ public:
+  /// Collective.
+  SweepRounds(RoundSequence& rounds, const SweepGraph& graph, Regions& regions, SweepPartition& partition)
+      : rounds_(rounds),
+        context_(rounds.context),
+        shard_(context_.shard),
+        graph_(graph),
+        regions_(regions),
+        partition_(partition),
+        states_(partition.get_states()),
+        splitter_(context_, partition.get_block_table(), /*moves_remainders=*/false) {
+    splitter_.store.set_used_bytes(context_.input.get_memory_bytes() + graph.get_memory_bytes() +
+                                   kResidentBytesPerState * shard_.local_state_count +
+                                   sizeof(StateId) * graph.get_slot_count());
+    if (rounds.get_round() > 0) graph.get_ghosts().push_values<StateId>(states_.child_indexes);
+  }
+
+  /// Collective.
+  void run_round() {
+    for (std::uint8_t& flags : states_.flags) flags &= ~kRoundFlags;
+    LocalCount risen_count = 0;
+    RoundKeys keys;
+    if (rounds_.get_round() == 0) {
+      keys = collect_label_keys();
+    } else if (is_closure_due()) {
+      shard_.report_step({"closure"});
+      risen_count = run_closure_step(regions_, states_, rounds_.recorder);
+      keys = sweep_rows([flags = states_.flags.data(), values = states_.values.data()](std::size_t index) {
+        return select_value((flags[index] & kHasRisen) != 0, values[index], 0U);
+      });
+    } else {
+      keys = sweep_rows([](std::size_t) { return 0; });
+    }
+    const LocalCount change_count = split_blocks(std::move(keys));
+    rounds_.finish_records([&](LocalIndex index) { return states_.blocks[index]; });
+    if (!rounds_.is_last_round(totals_.new_block_count)) push_child_indexes(change_count, risen_count);
+    states_.values = {};
+    rounds_.finish_round(totals_.new_block_count, totals_.renumbered_size);
+    if (has_long_rounds()) rounds_.log.flush_rounds();
+  }
+
+ private:
+  /// Bounds the values of all closures by twice the states and the changes, plus those of one closure.
+  bool is_closure_due() const {
+    const SweepSchedule& schedule = context_.checkpoint.sweep_schedule;
+    return context_.options.jump_mode != JumpMode::kOff &&
+           schedule.value_count <= 2 * (shard_.shape.state_count + schedule.change_count);
+  }
+
+  bool has_long_rounds() const {
+    return std::uint64_t{shard_.placement.get_max_owned_count()} << shard_.chunk_bits >=
+           kMinFlushedStateCount;
+  }
+
+  RoundKeys collect_label_keys() {
+    shard_.report_step({"splitting by label"});
+    const auto find_position = [&](LocalIndex index) {
+      return states_.is_alone(index) ? std::nullopt : std::optional(Position(std::uint32_t{index}));
+    };
+    return splitter_.collect_label_keys(context_.input, find_position, partition_.make_member_reader());
+  }
+
+  /// Collective. `get_term(index)` returns the value that a state adds to its fingerprint.
+  RoundKeys sweep_rows(auto get_term) {
+    const FingerprintCoefficients& coefficients = splitter_.coefficients;
+    std::array<StateFingerprint, StateFingerprint::kMaxBatchSize> touched;
+    for (const Chunk& chunk : shard_.chunks) {
+      shard_.report_step({"sweep", chunk.first_index, shard_.local_state_count});
+      const std::span flags(&states_.flags[chunk.first_index], chunk.state_count);
+      if (std::ranges::all_of(flags, [](std::uint8_t flag_set) { return (flag_set & kIsAlone) != 0; }))
+        continue;
+      const std::span<const Uint128> sums = graph_.sum_rows<Uint128, StateId>(
+          chunk, coefficients.get_symbol_coefficients(), states_.child_indexes);
+      for (std::size_t first = 0; first < flags.size(); first += touched.size()) {
+        StateFingerprint* end = touched.data();
+        for (std::size_t row = first; row < std::min(first + touched.size(), flags.size()); ++row) {
+          const std::size_t index = chunk.first_index + row;
+          const Uint128 sum = sums[row] + coefficients.hash_value(get_term(index));
+          *end = StateFingerprint::truncate_sum(sum, index);
+          end += static_cast<std::size_t>(sum != 0) & static_cast<std::size_t>((flags[row] & kIsAlone) == 0);
+        }
+        splitter_.collector.add_states({touched.data(), end}, partition_.make_member_reader());
+      }
+    }
+    return splitter_.collector.take_keys();
+  }
+
+  /// Collective. Returns the number of local states with a new block.
+  LocalCount split_blocks(RoundKeys keys) {
+    shard_.report_step({"splitting blocks"});
+    Piggyback piggyback = rounds_.log.prepare_piggyback();
+    BlockSplit split(splitter_.scope, std::move(keys), choose_split_plan(shard_, context_.options, totals_),
+                     rounds_.get_next_block(), std::move(member_counts_), piggyback);
+    rounds_.log.receive_piggyback(std::move(piggyback));
+    totals_ = split.get_totals();
+    member_counts_ = split.take_member_counts();
+    return partition_.apply_split(split, rounds_.log);
+  }
+
+  /// Collective.
+  void push_child_indexes(LocalCount change_count, LocalCount risen_count) {
+    shard_.report_step({"sending changes"});
+    const std::vector<Summary> summaries =
+        graph_.get_ghosts().push_values<StateId>(states_.child_indexes, Summary{change_count, risen_count});
+    SweepSchedule& schedule = context_.checkpoint.sweep_schedule;
+    schedule.last_change_count = sum_summaries(summaries, kChangeCount);
+    schedule.change_count += schedule.last_change_count;
+    schedule.value_count += sum_summaries(summaries, kRisenCount);
+  }
+
+  RoundSequence& rounds_;
+  const RefineContext& context_;
+  const Shard& shard_;
+  const SweepGraph& graph_;
+  Regions& regions_;
+  SweepPartition& partition_;
+  SweepStates& states_;
+  Splitter splitter_;
+  RoundTotals totals_;                      ///< Of the last round.
+  Outbox<BlockMemberCount> member_counts_;  ///< Of the last round's new blocks.
+};
+
+}  // namespace
+
+// An incomplete closure splits equivalent states whatever the coefficients, so only the first attempt has
+// closures.
+bool allows_sweep_round(const RefineContext& context) {
+  const RefineOptions& options = context.options;
+  return options.seed == kFirstSeed && context.shard.shape.state_count >= options.min_swept_state_count &&
+         context.checkpoint.progress.round < options.max_sweep_round_count;
+}
+
+Partition run_sweep_rounds(RoundSequence& rounds, absl::FunctionRef<Partition()> get_partition) {
+  constexpr std::uint64_t kSweepBytesPerPatch = 16;  // The delta rows and the regions.
+  const RefineContext& context = rounds.context;
+  const Shard& shard = context.shard;
+  context.checkpoint.sweep_schedule.first_index_round = context.options.max_sweep_round_count;
+  context.input.release_memory(
+      shard, kSweepBytesPerPatch * shard.chunks.size() * context.input.get_patches_per_chunk());
+  const SweepGraph graph(shard, context.input);
+  Regions regions(shard, graph, context.options.regions);
+  SweepPartition partition(context, regions, graph.get_slot_count(), get_partition());
+  {
+    SweepRounds sweep_rounds(rounds, graph, regions, partition);
+    context.report_phase(Phase::kRounds);
+    while (!rounds.is_stable() && allows_sweep_round(context)) sweep_rounds.run_round();
+  }
+  rounds.log.flush_rounds();
+  return partition.take_partition();
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
