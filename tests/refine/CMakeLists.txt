@@ -1,2 +1,2 @@
-dfamin_add_test(refine SOURCES numbering_test.cpp sort_test.cpp state_map_test.cpp
+dfamin_add_test(refine SOURCES numbering_test.cpp sort_test.cpp spill_store_test.cpp state_map_test.cpp
   LIBRARIES dfamin_refine)

@@ -21,7 +21,9 @@ struct RoundSequence {
   BlockId get_next_block() const { return BlockId(context.checkpoint.progress.block_count); }
 
   /// Logs the certificate records of the current round. Call it on all ranks after the split.
-  void finish_records(CertificateRecorder::GetBlock get_block) { log.append_records(recorder.finish_round(get_block)); }
+  void finish_records(CertificateRecorder::GetBlock get_block) {
+    log.append_records(recorder.finish_round(get_block));
+  }
 
   /// Call it on all ranks when `log` has the updates of the current round, and the checkpoint has all else
   /// that the next round needs. `update_count` is for RoundLog::finish_rounds.

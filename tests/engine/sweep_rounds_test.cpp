@@ -1,0 +1,152 @@
+// Differential tests of sweep rounds, with limits so low that small automata reach every path.
+#include <set>
+
+#include "generate/generator.h"
+#include "tests/engine/differential.h"
+
+namespace dfamin {
+namespace {
+
+/// Options that decide the numbering. In a third of the cases, index rounds take over early.
+RefineOptions choose_sweep_options(RandomEngine& random, JumpMode jump_mode) {
+  RefineOptions options{.jump_mode = jump_mode, .min_swept_state_count = 0};
+  if (random() % 3 == 0) options.max_sweep_round_count = 1 + random() % 8;
+  if (random() % 2 == 0) {
+    options.regions.max_predecessor_count = 1 + random() % 4;
+    options.regions.max_cold_target_count = 1 + random() % 4;
+    options.regions.region_edge_count = 1U << random() % 6;
+    options.regions.max_region_edge_count = options.regions.region_edge_count << random() % 4;
+  }
+  return options;
+}
+
+Automaton make_generated_automaton(RandomEngine& random, std::uint32_t max_state_count) {
+  const std::vector<std::string> families = list_families();
+  return make_generator({.family = families[random() % families.size()],
+                         .state_count = static_cast<std::uint32_t>(200 + random() % max_state_count),
+                         .symbol_count = static_cast<std::uint32_t>(4 + random() % 8),
+                         .seed = random(),
+                         .reduction = 1 + static_cast<double>(random() % 4) / 2,
+                         .depth = static_cast<std::uint32_t>(2 + random() % 100)})
+      ->generate_automaton();
+}
+
+Automaton make_any_automaton(RandomEngine& random) {
+  const std::uint64_t choice = random() % 8;
+  Automaton input = choice == 0   ? make_generated_automaton(random, 600)
+                    : choice == 1 ? make_chain_of_hot_states(random, 50 + random() % 50)
+                    : choice <= 3 ? make_shallow_automaton(random, 150)
+                                  : make_deep_automaton(random, 50);
+  if (random() % 8 == 0) append_unreachable_states(random, input.shape.state_count, input);
+  return input;
+}
+
+std::size_t count_sweep_rules(const Checkpoint& checkpoint, JumpRule rule) {
+  return std::ranges::count_if(checkpoint.quotient.rules, [&](const RoundRule& entry) {
+    return entry.rule == rule && entry.round < checkpoint.sweep_schedule.first_index_round;
+  });
+}
+
+bool has_index_rounds(const Checkpoint& checkpoint) {
+  const std::uint32_t first_round = checkpoint.sweep_schedule.first_index_round;
+  return first_round != 0 && checkpoint.progress.round > first_round;
+}
+
+// check_automaton also compares the number of rounds with Moore's.
+TEST(SweepRounds, EqualMooreRoundsWithoutJumps) {
+  std::uint64_t swept_count = 0;
+  std::uint64_t switched_count = 0;
+  for_each_seed(kCaseCount / 2, [&](RandomEngine& random) {
+    const Automaton input = make_any_automaton(random);
+    const Checkpoint result = check_automaton(input, choose_sweep_options(random, JumpMode::kOff), random);
+    EXPECT_TRUE(result.quotient.rules.empty());
+    swept_count += result.sweep_schedule.first_index_round != 0;
+    switched_count += has_index_rounds(result);
+  });
+  EXPECT_GT(swept_count, kCaseCount / 4);
+  EXPECT_GT(switched_count, kCaseCount / 20);
+}
+
+TEST(SweepRounds, NeverTakeMoreRoundsThanMoore) {
+  std::uint64_t shortened_count = 0;
+  std::uint64_t closure_count = 0;
+  for_each_seed(kCaseCount / 2, [&](RandomEngine& random) {
+    const Automaton input = make_any_automaton(random);
+    const JumpMode jump_mode = random() % 4 == 0 ? JumpMode::kForced : JumpMode::kAutomatic;
+    const Checkpoint result = check_automaton(input, choose_sweep_options(random, jump_mode), random);
+    const std::uint32_t moore_round_count = minimize_with_moore(input).round_count;
+    EXPECT_LE(result.progress.round, moore_round_count + 2);
+    shortened_count += result.progress.round < moore_round_count / 2;
+    closure_count += count_sweep_rules(result, JumpRule::kDistance);
+  });
+  EXPECT_GT(shortened_count, kCaseCount / 20);
+  EXPECT_GT(closure_count, kCaseCount / 2);
+}
+
+TEST(SweepRounds, MinimizeAutomataWithLargeChunks) {
+  for_each_seed(kCaseCount / 100, [](RandomEngine& random) {
+    const Automaton input = make_generated_automaton(random, 20000);
+    check_automaton(input, choose_sweep_options(random, JumpMode::kAutomatic), random);
+  });
+}
+
+TEST(SweepRounds, NumberEquallyInBothWidthsAndAfterCrashes) {
+  std::uint64_t resumed_sweep_count = 0;
+  std::uint64_t resumed_index_count = 0;
+  for_each_seed(kCaseCount / 4, [&](RandomEngine& random) {
+    const Automaton input = make_any_automaton(random);
+    const RefineOptions options =
+        choose_sweep_options(random, random() % 4 == 0 ? JumpMode::kForced : JumpMode::kAutomatic);
+    SimulatedJob undisturbed(input, 2, random());
+    undisturbed.run_epoch(options);
+    const Checkpoint& expected = undisturbed.get_checkpoint();
+
+    SimulatedJob job(input, choose_rank_count(random), random(),
+                     random() % 2 == 0 ? IdWidth::k32 : IdWidth::k64);
+    for (std::uint64_t limit = undisturbed.get_operation_count() / 2;
+         !job.run_epoch(choose_limits(random, options), limit / 2 + random() % limit); limit += limit / 8) {
+      const Checkpoint& checkpoint = job.get_checkpoint();
+      if (checkpoint.progress.phase == Phase::kRounds) {
+        resumed_sweep_count += checkpoint.progress.round < checkpoint.sweep_schedule.first_index_round;
+        resumed_index_count += has_index_rounds(checkpoint);
+      }
+      job.change_membership();
+    }
+    expect_minimal_output(job, minimize_with_moore(input));
+    EXPECT_EQ(job.get_checkpoint().block_counts, expected.block_counts);
+    EXPECT_EQ(job.get_checkpoint().quotient.rules, expected.quotient.rules);
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
+  });
+  EXPECT_GT(resumed_sweep_count, kCaseCount / 20);
+  EXPECT_GT(resumed_index_count, kCaseCount / 200);
+}
+
+TEST(SweepRounds, ResumeAfterDamageToScratchFiles) {
+  std::uint32_t error_count = 0;
+  for_each_seed(kCaseCount / 20, [&](RandomEngine& random) {
+    const Automaton input = make_generated_automaton(random, 3000);
+    const RefineOptions options = choose_sweep_options(random, JumpMode::kAutomatic);
+    SimulatedJob undisturbed(input, 1, random());
+    undisturbed.run_epoch(options);
+    SimulatedJob job(input, choose_rank_count(random), random());
+    job.schedule_scratch_damage(static_cast<std::int64_t>(random() % 40));
+    while (!job.run_epoch(options)) ASSERT_EQ(job.get_scratch_error_count(), 1);
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
+              undisturbed.get_checkpoint().progress.numbering_digest);
+    EXPECT_EQ(job.get_checkpoint().digest, undisturbed.get_checkpoint().digest);
+    error_count += job.get_scratch_error_count();
+  });
+  EXPECT_GT(error_count, 0);
+}
+
+TEST(SweepRounds, AreOmittedInLaterAttempts) {
+  RandomEngine random(1);
+  const Automaton input = make_generator({.family = "ids", .state_count = 3000})->generate_automaton();
+  for (const std::uint32_t seed : {kFirstSeed, kFirstSeed + 1}) {
+    const Checkpoint result = check_automaton(input, {.seed = seed, .min_swept_state_count = 0}, random);
+    EXPECT_EQ(count_sweep_rules(result, JumpRule::kDistance) != 0, seed == kFirstSeed);
+  }
+}
+
+}  // namespace
+}  // namespace dfamin
