@@ -13,7 +13,7 @@ from summarize_trace import LABELS, find_epochs, merge_rows, read_rows
 Row = dict[str, str]
 Seconds = dict[str, float]
 
-WAITS = ("core", "lookups", "storage")
+WAITS = ("core", "host", "lookups", "storage")
 TABLES = {"arrival": ("operations", "50%", "90%", "last", "end"),
           "up to the 90%": ("computing", *WAITS, "other ranks", "disk", "steal"),
           "the last node": ("slower processor", "more work", *(f"more {wait}" for wait in WAITS))}
@@ -27,7 +27,9 @@ def divide_time(row: Row, total_seconds: float) -> Seconds:
     """Divides `total_seconds` in the proportions of the mean rank's time before the operation."""
     parts = {"computing": read_seconds(row, "compute_cpu_us"), "core": read_seconds(row, "runnable_us"),
              "lookups": max(read_seconds(row, "lookup_us"), 0)}
-    parts["storage"] = max(read_seconds(row, "compute_us") - sum(parts.values()), 0)
+    other_seconds = max(read_seconds(row, "compute_us") - sum(parts.values()), 0)
+    parts["host"] = min(other_seconds, read_seconds(row, "steal_us"))
+    parts["storage"] = other_seconds - parts["host"]
     return {name: total_seconds * seconds / (sum(parts.values()) or 1) for name, seconds in parts.items()}
 
 

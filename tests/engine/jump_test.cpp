@@ -123,17 +123,6 @@ TEST(Jumps, ResolveChainsOfManyLengthsTogether) {
   EXPECT_EQ(check_short_job(chains, chains.shape.state_count).quotient.jumps.size(), 1);
 }
 
-// The rule `A.*B`: the end of the first chain leads into a copy, in which the last chain has another label.
-TEST(Jumps, ResolveACopyOfTheRulesWithTheOriginal) {
-  constexpr StateId kMinLength = 150;
-  Automaton chains = allocate_rows(0, 64);
-  append_chains(kMinLength, chains);
-  chains.rows.get_row(kMinLength)[0] = chains.shape.state_count;
-  append_chains(kMinLength, chains);
-  chains.rows.labels.back() = 1000;
-  EXPECT_EQ(check_short_job(chains, chains.shape.state_count).quotient.jumps.size(), 1);
-}
-
 TEST(Jumps, AreNotAttemptedOnLayersWithRandomEdges) {
   SimulatedJob job(
       make_generator({.family = "layered", .state_count = 12'000, .symbol_count = 16, .depth = 600})

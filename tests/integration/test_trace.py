@@ -45,5 +45,5 @@ def test_all_nodes_trace_the_same_operations(start_cluster, small_input, tmp_pat
     operation_count, median_seconds, most_seconds, last_seconds, _ = arrival
     assert operation_count == len(traces[0])
     assert 0 < median_seconds <= most_seconds <= last_seconds
-    assert sum(activity[:5]) == pytest.approx(most_seconds, abs=0.01)
+    assert sum(activity[:6]) == pytest.approx(most_seconds, abs=0.01)
     assert sum(causes) == pytest.approx(last_seconds - median_seconds, abs=0.01)
