@@ -25,12 +25,10 @@ enum StateFlag : std::uint8_t {
   kHasRisen = 8,
   /// Set by the split: the round before this one renumbered the state.
   kWasRenumbered = 16,
-  /// Set by the split: the state was touched, and some members of its block were not.
-  kLeftRemainder = 32,
 };
 
 /// Cleared before step 1.
-inline constexpr std::uint8_t kRoundFlags = kHasRisen | kWasRenumbered | kLeftRemainder;
+inline constexpr std::uint8_t kRoundFlags = kHasRisen | kWasRenumbered;
 
 struct SweepStates {
   bool is_alone(LocalIndex index) const { return (flags[index] & kIsAlone) != 0; }

@@ -165,7 +165,7 @@ TEST(Numbering, RetainsAnyRemainderUnlessRemaindersMove) {
     EXPECT_EQ(numbering.number_block(4'000'000'000 + remainder_size, tallies, &decision).retained_size,
               remainder_size == 0 ? 3'999'999'999 : 1);
     EXPECT_EQ(numbering.new_block_count, 1 + remainder_size);
-    EXPECT_EQ(decision.leaves_remainder, remainder_size);
+    EXPECT_EQ(decision.has_retained_subblock, 1 - remainder_size);
   }
 }
 

@@ -90,9 +90,7 @@ LocalCount SweepPartition::apply_split(BlockSplit& split, RoundLog& log) {
         child_indexes[index] = assignment.child_index;
         source_radii[index] = static_cast<Radius>(assignment.radius);
         flags[index] = select_value<std::uint8_t>(
-                           has_effect, (flags[index] & ~kSizeFlags) | get_class_flags(assignment.size_class),
-                           flags[index]) |
-                       assignment.leaves_remainder * kLeftRemainder;
+            has_effect, (flags[index] & ~kSizeFlags) | get_class_flags(assignment.size_class), flags[index]);
         *end = {shard_.get_state(index), blocks[index], assignment.size_class};
         end += static_cast<std::size_t>(has_effect);
         change_count += static_cast<LocalCount>(is_new);

@@ -33,10 +33,10 @@ Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const Num
     retained_count += is_retained;
     numbered_count = select_value<StateCount>(is_first, 0, numbered_count) + 1 - is_retained;
     const std::size_t size_level = select_value<std::size_t>(size > 1, size < heavy_block_size ? 1 : 2, 0);
-    assignments[index] = Assignment{decision.base * (1 - is_retained),
-                                    (decision.earlier_child_count + numbered_count) * (1 - is_retained),
-                                    kSizeClasses[is_retained][size_level], decision.leaves_remainder,
-                                    select_value(is_retained == 0, radius, 0U)};
+    assignments[index] =
+        Assignment{decision.base * (1 - is_retained),
+                   (decision.earlier_child_count + numbered_count) * (1 - is_retained),
+                   kSizeClasses[is_retained][size_level], select_value(is_retained == 0, radius, 0U)};
   }
   return assignments;
 }

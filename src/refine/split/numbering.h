@@ -37,12 +37,11 @@ struct Assignment {
   PackedId child_index;  ///< From 1, among the new blocks of the old one. 0 if the states keep their block.
   /// Of the new block. If there is none, kSingleton or else kLight, which stands for no change.
   SizeClass size_class : 2;
-  std::uint32_t leaves_remainder : 1;  ///< The old block's remainder retains its number.
-  std::uint32_t radius : 29;           ///< The least Key::radius of the new block, or 0 if there is none.
+  std::uint32_t radius : 30;  ///< The least Key::radius of the new block, or 0 if there is none.
 };
 
 /// The states keep their block, which may still split.
-inline constexpr Assignment kUnchangedAssignment{0, 0, SizeClass::kLight, 0, 0};
+inline constexpr Assignment kUnchangedAssignment{0, 0, SizeClass::kLight, 0};
 
 /// The untouched remainder of `block` becomes a new block.
 struct RemainderMove {
@@ -52,10 +51,9 @@ struct RemainderMove {
 
 /// How to number the subblocks of a Tally.
 struct NumberingDecision {
-  PackedId base;                        ///< Assignment::base.
-  PackedId earlier_child_count;         ///< The new blocks of this block that precede these subblocks.
-  std::uint16_t has_retained_subblock;  ///< Whether the first largest of them keeps the block's number.
-  std::uint16_t leaves_remainder;       ///< Assignment::leaves_remainder.
+  StateId base;                      ///< Assignment::base.
+  StateCount earlier_child_count;    ///< The new blocks of this block that precede these subblocks.
+  StateCount has_retained_subblock;  ///< Whether the first largest of them keeps the block's number.
 };
 
 /// The counts of the blocks that one rank has numbered so far.
@@ -95,12 +93,11 @@ inline Numbering::Outcome Numbering::number_block(StateCount weighted_size, std:
   const StateCount retained_size =
       select_value(has_retained_subblock != 0, largest->largest_subblock_size, remainder_size);
   const Assignment remainder_assignment{new_block_count - 1, has_remainder & has_retained_subblock,
-                                        classify_new_block(remainder_size, heavy_block_size), 0, 0};
+                                        classify_new_block(remainder_size, heavy_block_size), 0};
   StateCount child_count = remainder_assignment.child_index;
   for (const Tally& tally : tallies) {
     const StateCount retained_count = &tally == largest ? has_retained_subblock : 0;
-    *decisions++ = {remainder_assignment.base, child_count, static_cast<std::uint16_t>(retained_count),
-                    static_cast<std::uint16_t>(1 - has_retained_subblock)};
+    *decisions++ = {remainder_assignment.base, child_count, retained_count};
     child_count += tally.subblock_count - retained_count;
   }
   new_block_count += child_count;
