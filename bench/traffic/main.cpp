@@ -1,10 +1,12 @@
-// Counts the collective operations and the bytes of a job, as a cluster would send them (docs/algorithm.md).
+// Counts the collective operations, the bytes and the processor time of each step of a job, with the messages
+// and the log of a cluster (docs/algorithm.md).
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/memory_store.h"
+#include "base/posix_clock.h"
 #include "base/record_codec.h"
 #include "bench/support/run_tool.h"
 #include "collective/in_process.h"
@@ -17,15 +19,18 @@ namespace {
 struct Traffic {
   std::uint64_t operation_count = 0;
   std::uint64_t byte_count = 0;
+  std::uint64_t stored_byte_count = 0;
+  std::chrono::microseconds processor_time{};  ///< Outside the collective operations.
 };
 
 /// One rank's view of a job. It keeps no shared memory, so the engine sends a cluster's messages.
-class CountingRank final : public Communicator, public ProgressSink {
+class CountingRank final : public Communicator, public ProgressSink, public SegmentStore {
  public:
-  /// By the progress that was last reported.
-  using TrafficLog = std::map<std::pair<Phase, std::uint32_t>, Traffic>;
+  /// By the phase and the step that were last reported, and by the round if rounds are listed.
+  using TrafficLog = std::map<std::string, Traffic>;
 
-  CountingRank(Communicator& inner, TrafficLog& log) : inner_(inner), log_(log), traffic_(&log[{}]) {}
+  CountingRank(Communicator& inner, SegmentStore& store, TrafficLog& log, bool lists_rounds)
+      : inner_(inner), store_(store), log_(log), lists_rounds_(lists_rounds), traffic_(&log["load"]) {}
 
   Rank get_rank() const override { return inner_.get_rank(); }
   Rank get_rank_count() const override { return inner_.get_rank_count(); }
@@ -42,21 +47,23 @@ class CountingRank final : public Communicator, public ProgressSink {
       if (rank != get_rank() && !message.empty())
         traffic_->byte_count += word_count == 0 ? message.size() : encode_records(message, word_count).size();
     }
-    return inner_.exchange_bytes(std::move(messages), word_count, options);
+    return run_untimed([&] { return inner_.exchange_bytes(std::move(messages), word_count, options); });
   }
   /// A gather and the broadcast of its result count as one operation.
   std::vector<Bytes> gather_bytes(Bytes message) override {
     ++traffic_->operation_count;
     traffic_->byte_count += message.size();
-    return inner_.gather_bytes(std::move(message));
+    return run_untimed([&] { return inner_.gather_bytes(std::move(message)); });
   }
-  Bytes broadcast_bytes(Bytes message) override { return inner_.broadcast_bytes(std::move(message)); }
+  Bytes broadcast_bytes(Bytes message) override {
+    return run_untimed([&] { return inner_.broadcast_bytes(std::move(message)); });
+  }
 
   HandlerTable& get_handlers() override { return inner_.get_handlers(); }
   /// The caller is charged for the replies too.
   std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
     const auto count_bytes = [&](const std::vector<Bytes>& messages) {
-      const std::lock_guard lock(call_mutex_);
+      const std::lock_guard lock(mutex_);
       for (const Bytes& message : messages) traffic_->byte_count += message.size();
       traffic_->byte_count -= messages[get_rank()].size();
     };
@@ -66,76 +73,124 @@ class CountingRank final : public Communicator, public ProgressSink {
     return replies;
   }
 
-  void report_progress(const Progress& progress) override {
-    traffic_ = &log_[{progress.phase, progress.round}];
+  std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
+    const std::lock_guard lock(mutex_);
+    traffic_->stored_byte_count += content.size();
+    return store_.put_segment(std::move(content), retention);
   }
+  std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
+    return store_.read_ranges(ranges);
+  }
+  bool is_remote() const override { return true; }
+
+  void report_progress(const Progress& progress) override {
+    position_ = get_phase_name(progress.phase);
+    if (lists_rounds_ && progress.phase == Phase::kRounds) position_ += fmt::format(" {:03}", progress.round);
+    begin_entry(position_);
+  }
+  void report_step(const Step& step) { begin_entry(fmt::format("{}: {}", position_, step.name)); }
   bool poll_checkpoint_timer() override { return false; }
   void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
 
+  void charge_processor_time() {
+    const std::chrono::microseconds time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+    traffic_->processor_time += time - std::exchange(last_time_, time);
+  }
+
  private:
+  void begin_entry(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    charge_processor_time();
+    traffic_ = &log_[name];
+  }
+
+  template <typename Operation>
+  std::invoke_result_t<Operation> run_untimed(Operation run_operation) {
+    charge_processor_time();
+    auto result = run_operation();
+    last_time_ = read_clock(CLOCK_THREAD_CPUTIME_ID);
+    return result;
+  }
+
   Communicator& inner_;
+  SegmentStore& store_;
   TrafficLog& log_;
+  bool lists_rounds_;
+  std::string position_;
   Traffic* traffic_;
-  std::mutex call_mutex_;  ///< Guards `*traffic_` in concurrent calls of call_ranks.
+  std::chrono::microseconds last_time_ = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  std::mutex mutex_;  ///< Guards `traffic_` and its target against the rank's background threads.
 };
 
-std::string get_step_name(const Checkpoint& result, Phase phase, std::uint32_t round) {
-  if (phase == Phase::kVerification) return "verification";
-  if (phase != Phase::kRounds) return "other";
-  const std::uint32_t hash_round_count = result.quotient.traces.pass_count * kHashRoundsPerPass;
-  if (round < hash_round_count) return "hash_rounds";
-  return std::ranges::count(result.quotient.jumps, round - hash_round_count, &JumpCertificate::round) != 0
-             ? "jump_rounds"
-             : "plain_rounds";
-}
+struct Arguments {
+  std::vector<std::string> paths;
+  Rank rank_count = 16;
+  RefineOptions options;
+  bool lists_rounds = false;
+};
 
-nlohmann::json measure_job(const std::vector<std::string>& paths, Rank rank_count, JumpMode jump_mode) {
+nlohmann::json measure_job(const Arguments& arguments) {
+  const Rank rank_count = arguments.rank_count;
   MemoryStore store(/*is_remote=*/true);
-  const StoredInput input = store_parts(store, open_parts(paths), {rank_count});
+  const StoredInput input = store_parts(store, open_parts(arguments.paths), {rank_count});
   const Placement placement(input.automaton.shape, rank_count);
   std::vector<CountingRank::TrafficLog> logs(rank_count);
   Checkpoint result;
   run_in_process(rank_count, [&](Communicator& inner) {
-    CountingRank rank(inner, logs[inner.get_rank()]);
+    CountingRank rank(inner, store, logs[inner.get_rank()], arguments.lists_rounds);
+    RankEnvironment environment{rank, rank, placement, {.compresses_segments = true, .is_resumable = true}};
+    environment.report_step = std::bind_front(&CountingRank::report_step, &rank);
     Checkpoint checkpoint =
         get_engine_operations(placement.get_shape())
             .create_engine()
-            ->run_epoch({rank, store, placement, {.compresses_segments = true}},
-                        {input.automaton, input.checksum}, {.jump_mode = jump_mode}, rank);
+            ->run_epoch(environment, {input.automaton, input.checksum}, arguments.options, rank);
+    rank.charge_processor_time();
     if (inner.get_rank() == 0) result = std::move(checkpoint);
   });
 
+  const auto state_count = static_cast<double>(input.automaton.shape.state_count);
   std::map<std::string, std::uint64_t> operation_counts;
   std::map<std::string, double> bytes_per_state;
+  std::map<std::string, double> stored_bytes_per_state;
+  std::map<std::string, double> nanoseconds_per_state;
   std::vector<double> rank_byte_counts(rank_count);
   for (Rank rank = 0; rank < rank_count; ++rank) {
-    for (const auto& [step, traffic] : logs[rank]) {
-      const std::string name = get_step_name(result, step.first, step.second);
+    for (const auto& [name, traffic] : logs[rank]) {
       const auto byte_count = static_cast<double>(traffic.byte_count);
       if (rank == 0) operation_counts[name] += traffic.operation_count;
-      bytes_per_state[name] += byte_count / input.automaton.shape.state_count;
+      bytes_per_state[name] += byte_count / state_count;
+      stored_bytes_per_state[name] += static_cast<double>(traffic.stored_byte_count) / state_count;
+      nanoseconds_per_state[name] +=
+          std::chrono::duration<double, std::nano>(traffic.processor_time).count() / state_count;
       rank_byte_counts[rank] += byte_count;
     }
   }
   return {{"digest", fmt::format("{:016x}", result.digest)},
-          {"round_count", result.get_reported_progress().round},
-          {"jump_count", result.quotient.jumps.size()},
+          {"numbering_digest", fmt::format("{:016x}", result.progress.numbering_digest)},
+          {"round_count", result.progress.round},
+          {"jump_count", result.quotient.rules.size()},
           {"operation_counts", operation_counts},
           {"bytes_per_state", bytes_per_state},
+          {"stored_bytes_per_state", stored_bytes_per_state},
+          {"nanoseconds_per_state", nanoseconds_per_state},
           {"imbalance", std::ranges::max(rank_byte_counts) * rank_count /
                             std::reduce(rank_byte_counts.begin(), rank_byte_counts.end())}};
 }
 
 int run_command(int argc, char** argv) {
-  std::vector<std::string> paths;
-  Rank rank_count = 16;
+  Arguments arguments;
   std::string jump_mode = "auto";
   CLI::App app("Minimizes an automaton with the messages of a cluster, and prints their counts as JSON.");
-  app.add_option("PART", paths, "The parts of the automaton")->required();
-  app.add_option("--ranks", rank_count, "Rank count")->check(CLI::Range(Rank{2}, kMaxRankCount));
+  app.add_option("PART", arguments.paths, "The parts of the automaton")->required();
+  app.add_option("--ranks", arguments.rank_count, "Rank count")->check(CLI::Range(Rank{2}, kMaxRankCount));
   app.add_option("--jumps", jump_mode, "Jump mode")->check(CLI::IsMember(get_jump_modes()));
+  app.add_option("--min-swept-states", arguments.options.min_swept_state_count,
+                 "Smaller inputs get no sweep rounds");
+  app.add_option("--spread-keys", arguments.options.spread_key_count, "See RefineOptions::spread_key_count");
+  app.add_flag("--by-round", arguments.lists_rounds, "List the steps of each round");
   CLI11_PARSE(app, argc, argv);
-  fmt::print("{}\n", measure_job(paths, rank_count, get_jump_modes().at(jump_mode)).dump());
+  arguments.options.jump_mode = get_jump_modes().at(jump_mode);
+  fmt::print("{}\n", measure_job(arguments).dump());
   return EXIT_SUCCESS;
 }
 
