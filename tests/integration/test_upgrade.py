@@ -126,11 +126,12 @@ def list_node_states(cluster, node_id):
 @pytest.mark.parametrize("release", RELEASES)
 def test_jobs_of_a_release_continue(tmp_path, release):
     with restore_cluster(tmp_path, release) as cluster:
+        scratch_pattern = "node-*/data/fragments/*-1-*.pack"  # Retention::kScratch: logs and certificates.
+        assert any(cluster.directory.glob(scratch_pattern))
         cluster.start_nodes()
         check_recorded_jobs(cluster)
-        if release not in ("0.1.0", "0.2.0"):  # Their checkpoints have other block numbers.
-            status = cluster.run_json("status", "running")
-            assert status["attempt"] == 1 and status["recoveries"][-1]["resumed_from_round"] > 0
+        assert cluster.run_json("status", "running")["attempt"] == 2  # Its checkpoint is of another engine.
+        wait_until(lambda: not any(cluster.directory.glob(scratch_pattern)))
         assert list_node_states(cluster, 0) == [(read_version(BINARY), True, False)] * NODE_COUNT
         table = cluster.run("cluster", "status", exit_code=None).stdout
         assert table.count(f" {read_version(BINARY)} ") == NODE_COUNT
