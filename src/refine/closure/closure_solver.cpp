@@ -30,11 +30,6 @@ struct ValueRecord {
   std::uint32_t low_byte;
 };
 
-struct NodeValue {
-  std::uint32_t node;
-  ClosureValue value;
-};
-
 struct Hop {
   MemberAddress address;
   ClosureValue value;
@@ -115,7 +110,7 @@ class ClosureSolver {
   std::uint64_t solve_region(std::uint32_t unit, const Region& region, unsigned pass, UnitExchange& incoming,
                              UnitExchange& outgoing) {
     restore_values(unit, region);
-    node_values_.clear();
+
     incoming.take_packets(unit, [&](SliceId slice, Bytes bytes) {
       const std::uint32_t first_node = find_run(region.runs, slice).first_node;
       for (const ValueRecord& record : std::move(bytes).reinterpret_as<ValueRecord>()) {
@@ -128,20 +123,15 @@ class ClosureSolver {
     });
     const std::span<const std::uint32_t> raised_nodes =
         propagator_.propagate_values(region.predecessors, values_);
-    if (pass < kMaxHopCount) {
-      for (const std::uint32_t node : raised_nodes) node_values_.push_back({node, values_[node]});
-      earlier_values_[unit].push_back(store_.store_values(node_values_));
-    }
-    return send_results(unit, region, raised_nodes, outgoing);
+    const std::uint64_t hop_count = send_results(unit, region, raised_nodes, outgoing);
+    if (pass < kMaxHopCount) earlier_values_[unit] = store_.store_values(std::move(values_));
+    return hop_count;
   }
 
-  /// Sets `values_` to what the earlier passes have left.
   void restore_values(std::uint32_t unit, const Region& region) {
+    values_ = earlier_values_[unit].take_values();
+    if (!values_.empty()) return;
     values_.assign(region.get_node_count(), 0);
-    Buffer<NodeValue> storage;
-    for (const StoredBuffer<NodeValue>& stored : earlier_values_[unit]) {
-      for (const auto [node, value] : stored.view_values(storage)) values_[node] = value;
-    }
     std::optional<Bitmap>& singleton_nodes = known_singletons_.nodes[unit];
     if (!singleton_nodes) singleton_nodes.emplace(values_.size());
     singleton_nodes->for_each_set_bit(0, values_.size(),
@@ -158,7 +148,7 @@ class ClosureSolver {
 
   void add_seed(std::uint32_t node, ClosureValue value) {
     values_[node] = std::max(values_[node], value);
-    node_values_.push_back({node, value});
+
     propagator_.add_seed(node, value);
   }
 
@@ -224,12 +214,12 @@ class ClosureSolver {
   const Bitmap& singletons_;
   Bitmap raised_states_;
   SpillStore store_ = index_.make_buffer();
-  /// By unit: the `node_values_` of each earlier pass. They keep a later one from sending dominated values.
-  std::vector<std::vector<StoredBuffer<NodeValue>>> earlier_values_;
+  /// By unit: the `values_` after its last pass. They keep the next one from sending dominated values.
+  std::vector<StoredBuffer<ClosureValue>> earlier_values_;
 
   Propagator propagator_;
-  Buffer<ClosureValue> values_;    ///< By node of the current region.
-  Buffer<NodeValue> node_values_;  ///< What the current pass has written to `values_`, in order.
+  Buffer<ClosureValue> values_;  ///< By node of the current region.
+
   Buffer<std::uint32_t> positions_;
   Buffer<ValueRecord> records_;
   Buffer<Hop> hops_;

@@ -16,7 +16,7 @@ struct RegionOptions {
   /// A tree of more edges is cut between levels, and a level of more edges belongs to no region.
   std::uint32_t max_region_edge_count = 1U << 20;
   /// A slice has at least 2 to this power states.
-  std::uint32_t min_slice_bits = 18;
+  std::uint32_t min_slice_bits = 17;
   /// However short its memory is, a rank buffers this many bytes of messages.
   std::uint32_t min_buffer_bytes = 4U << 20;
 };
