@@ -15,8 +15,10 @@ constexpr std::uint64_t kMaxSliceCount = 16;
 
 }  // namespace
 
-Ghosts::Ghosts(const Shard& shard, ChunkedList<StateId> states)
-    : shard_(shard), states_(std::move(states)), subscriptions_(shard.rank_count) {
+Ghosts::Ghosts(const Shard& shard, IndexList<StateId> states)
+    : shard_(shard),
+      states_(std::move(states)),
+      subscriptions_(shard.rank_count, IndexList<std::uint32_t>(shard.chunk_bits)) {
   const std::span runs = states_.get_runs();
   sampled_runs_.reserve(states_.get_size() / kGhostsPerSample + 1);
   for (std::uint32_t run = 0; run < runs.size(); ++run) {
@@ -33,7 +35,7 @@ Ghosts::Ghosts(const Shard& shard, ChunkedList<StateId> states)
 /// Also sets `first_slots_`.
 Outbox<std::byte> Ghosts::encode_requests() {
   const std::span runs = states_.get_runs();
-  const std::span offsets = states_.get_offsets();
+
   Outbox<std::byte> requests(shard_.rank_count);
   SparseEncoder encoder;
   std::size_t run = 0;
@@ -44,10 +46,13 @@ Outbox<std::byte> Ghosts::encode_requests() {
     std::uint32_t range_position = 0;
     std::uint32_t range_size = 0;
     for (; run < runs.size(); ++run) {
-      const StateLocation chunk = shard_.placement.locate_state(runs[run].base);
-      if (chunk.rank != owner) break;
+      const StateId first_state = states_.get_element(runs[run], ghost);
+      const StateLocation location = shard_.placement.locate_state(first_state);
+      if (location.rank != owner) break;
       for (; ghost < runs[run].end; ++ghost, ++range_size) {
-        const std::uint32_t position = chunk.index + offsets[ghost] - (ghost - first_ghost);
+        const std::uint32_t index =
+            location.index + narrow_cast(states_.get_element(runs[run], ghost) - first_state);
+        const std::uint32_t position = index - (ghost - first_ghost);
         if (position != range_position)
           encoder.add_value(std::exchange(range_position, position), std::exchange(range_size, 0));
       }
@@ -60,22 +65,21 @@ Outbox<std::byte> Ghosts::encode_requests() {
 }
 
 void Ghosts::add_subscriptions(Rank subscriber, ByteSpan request) {
-  ChunkedList<std::uint32_t>& list = subscriptions_[subscriber];
-  const std::uint32_t offset_mask = (1U << shard_.chunk_bits) - 1;
+  IndexList<std::uint32_t>& list = subscriptions_[subscriber];
+
   SparseDecoder(request, shard_.local_state_count)
       .for_each_value([&](std::uint64_t position, std::uint64_t size) {
         const std::uint64_t first = position + list.get_size();
         if (size > shard_.local_state_count || first + size > shard_.local_state_count)
           throw CorruptDataError("a rank subscribes to a state beyond the shard");
-        for (auto index = narrow_cast(first); index < first + size; ++index)
-          list.append_element(index & ~offset_mask, index & offset_mask);
+        list.append_range(narrow_cast(first), narrow_cast(size));
       });
   list.shrink_to_fit();
 }
 
 std::uint64_t Ghosts::get_memory_bytes() const {
   std::uint64_t byte_count = states_.get_memory_bytes() + sampled_runs_.size() * sizeof(std::uint32_t);
-  for (const ChunkedList<std::uint32_t>& list : subscriptions_) byte_count += list.get_memory_bytes();
+  for (const IndexList<std::uint32_t>& list : subscriptions_) byte_count += list.get_memory_bytes();
   return byte_count;
 }
 

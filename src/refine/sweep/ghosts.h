@@ -3,8 +3,8 @@
 #include <concepts>
 
 #include "base/sparse_codec.h"
-#include "refine/sweep/chunked_list.h"
 #include "refine/sweep/delta_rows.h"
+#include "refine/sweep/index_list.h"
 #include "shard/shard.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -22,7 +22,7 @@ using MessageExchange = absl::FunctionRef<void(Outbox<std::byte>& messages)>;
 class Ghosts {
  public:
   /// Collective: one exchange. `states` is the result of SlotTable::assign_slots.
-  Ghosts(const Shard& shard, ChunkedList<StateId> states);
+  Ghosts(const Shard& shard, IndexList<StateId> states);
 
   Slot get_slot_count() const { return shard_.local_state_count + states_.get_size(); }
 
@@ -31,7 +31,7 @@ class Ghosts {
     const std::uint32_t ghost = slot - shard_.local_state_count;
     const auto* run = &states_.get_runs()[sampled_runs_[ghost / kGhostsPerSample]];
     while (run->end <= ghost) ++run;
-    return run->base + states_.get_offsets()[ghost];
+    return states_.get_element(*run, ghost);
   }
 
   std::uint64_t get_memory_bytes() const;
@@ -42,13 +42,11 @@ class Ghosts {
     std::ranges::fill(values.subspan(shard_.local_state_count), 0);
     typename Codec::Encoder encoder;
     const auto encode_message = [&](Rank rank, Slice slice) {
-      const ChunkedList<std::uint32_t>& list = subscriptions_[rank];
-      const std::uint16_t* offsets = list.get_offsets().data();
+      const IndexList<std::uint32_t>& list = subscriptions_[rank];
       list.for_each_run(slice.get_first(list.get_size()), slice.get_end(list.get_size()),
-                        [&](std::uint32_t base, std::uint32_t first, std::uint32_t end) {
-                          const Value* chunk_values = &values[base];
-                          encoder.add_values(first, end, [=](std::size_t position) {
-                            return chunk_values[offsets[position]];
+                        [&](std::uint32_t first, std::uint32_t end, auto get_index) {
+                          encoder.add_values(first, end, [=, data = values.data()](std::size_t position) {
+                            return data[get_index(position)];
                           });
                         });
       return encoder.take_bytes();
@@ -85,12 +83,12 @@ class Ghosts {
       return encoder.take_bytes();
     };
     const auto apply_message = [&](Rank rank, ByteSpan message) {
-      const ChunkedList<std::uint32_t>& list = subscriptions_[rank];
+      const IndexList<std::uint32_t>& list = subscriptions_[rank];
       const auto* run = list.get_runs().data();
       typename Codec::Decoder(message, list.get_size())
           .for_each_value([&](std::uint32_t position, std::uint64_t value) {
             while (run->end <= position) ++run;
-            Value& total = values[run->base + list.get_offsets()[position]];
+            Value& total = values[list.get_element(*run, position)];
             total = static_cast<Value>(combine(total, static_cast<Value>(value)));
           });
     };
@@ -123,11 +121,11 @@ class Ghosts {
                        absl::FunctionRef<void(Rank, ByteSpan)> apply_message) const;
 
   const Shard& shard_;
-  ChunkedList<StateId> states_;
+  IndexList<StateId> states_;
   Buffer<std::uint32_t> sampled_runs_;  ///< The run of every kGhostsPerSample-th ghost.
   Buffer<Slot> first_slots_;            ///< By owner, and then the slot count.
   /// By rank: the local indexes of the states of this rank that are ghosts there.
-  std::vector<ChunkedList<std::uint32_t>> subscriptions_;
+  std::vector<IndexList<std::uint32_t>> subscriptions_;
   /// Of the rank on which it is greatest: the ghosts for each MiB of the memory budget.
   std::uint64_t max_ghosts_per_mib_ = 0;
 };

@@ -84,7 +84,7 @@ void SlotTable::convert_to_bitmap(TargetChunk& chunk) {
     chunk.words[offset / kWordBits].bits |= 1U << offset % kWordBits;
 }
 
-ChunkedList<StateId> SlotTable::assign_slots() {
+IndexList<StateId> SlotTable::assign_slots() {
   Buffer<std::uint64_t> order;  // Of the owner and the chunk.
   std::uint64_t slot_count = shard_.local_state_count;
   for (TargetChunk& chunk : std::span(chunks_).subspan(1 + shard_.chunks.size())) {
@@ -101,20 +101,33 @@ ChunkedList<StateId> SlotTable::assign_slots() {
                     kMaxSlotCount, shard_.rank_count));
   }
   sort_keys(order);
-  ChunkedList<StateId> ghosts;
-  ghosts.reserve_elements(slot_count - shard_.local_state_count);
-  for (const std::uint64_t key : order) {
-    TargetChunk& chunk = chunks_[chunk_indexes_[get_low(key)]];
-    chunk.first_slot = shard_.local_state_count + ghosts.get_size();
-    for (const std::uint16_t offset : chunk.offsets) ghosts.append_element(chunk.first_state, offset);
-    for (std::size_t word = 0; word < chunk.words.size(); ++word) {
-      chunk.words[word].first_slot = shard_.local_state_count + ghosts.get_size();
-      for_each_bit(chunk.words[word].bits, word * kWordBits,
-                   [&](std::size_t offset) { ghosts.append_element(chunk.first_state, offset); });
-    }
-  }
+  IndexList<StateId> ghosts(shard_.chunk_bits);
+  for (const std::uint64_t key : order) append_ghosts(chunks_[chunk_indexes_[get_low(key)]], ghosts);
   ghosts.shrink_to_fit();
   return ghosts;
+}
+
+void SlotTable::append_ghosts(TargetChunk& chunk, IndexList<StateId>& ghosts) const {
+  std::uint32_t range_first = 0;
+  std::uint32_t range_end = 0;
+  const auto finish_range = [&] {
+    ghosts.append_range(chunk.first_state + range_first, range_end - range_first);
+  };
+  const auto add_offset = [&](std::size_t offset) {
+    if (offset != range_end) {
+      finish_range();
+      range_first = narrow_cast(offset);
+    }
+    range_end = narrow_cast(offset + 1);
+  };
+  Slot slot = chunk.first_slot = shard_.local_state_count + ghosts.get_size();
+  std::ranges::for_each(chunk.offsets, add_offset);
+  for (std::size_t index = 0; index < chunk.words.size(); ++index) {
+    Word& word = chunk.words[index];
+    word.first_slot = std::exchange(slot, slot + std::popcount(word.bits));
+    for_each_bit(word.bits, index * kWordBits, add_offset);
+  }
+  finish_range();
 }
 
 void SlotTable::find_slots(std::span<const StateId> targets, Buffer<Slot>& slots) const {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "refine/sweep/chunked_list.h"
 #include "refine/sweep/delta_rows.h"
+#include "refine/sweep/index_list.h"
 #include "shard/shard.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -14,9 +14,9 @@ class SlotTable {
 
   void add_targets(std::span<const StateId> targets);
 
-  /// Call it once, after add_targets. Returns the ghosts in the order of their slots: by owner, then by
-  /// state. Throws std::length_error if a Slot cannot number them.
-  ChunkedList<StateId> assign_slots();
+  /// Call it once, after add_targets. No run spans two chunks. Returns the ghosts in the order of their
+  /// slots: by owner, then by state. Throws std::length_error if a Slot cannot number them.
+  IndexList<StateId> assign_slots();
 
   /// Requires that `targets` were added.
   void find_slots(std::span<const StateId> targets, Buffer<Slot>& slots) const;
@@ -39,6 +39,8 @@ class SlotTable {
   TargetChunk& add_chunk(StateId first_state);
   void add_to_list(StateId target);
   void convert_to_bitmap(TargetChunk& chunk);
+  /// Also sets the slots of `chunk`.
+  void append_ghosts(TargetChunk& chunk, IndexList<StateId>& ghosts) const;
 
   const Shard& shard_;
   std::uint32_t word_count_;  ///< Of a bitmap.

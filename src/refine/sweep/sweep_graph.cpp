@@ -11,15 +11,10 @@ namespace {
 constexpr std::uint64_t kAmpleBytesPerState = 96;
 constexpr std::uint64_t kAmpleBytesPerGhost = 16;
 
-SlotTable collect_targets(const Shard& shard, InputRows& input) {
-  SlotTable slots(shard);
-  if (shard.rank_count == 1) return slots;
-  for (const Chunk& chunk : shard.chunks) {
-    shard.report_step({"finding ghosts", chunk.first_index, shard.local_state_count});
-    input.for_each_piece(chunk,
-                         [&](StateId, const PackedRows& rows) { slots.add_targets(rows.patch_targets); });
-  }
-  return slots;
+std::uint64_t count_decoded_bytes(const PackedRows& rows) {
+  return std::span(rows.labels).size_bytes() + std::span(rows.references).size_bytes() +
+         std::span(rows.patch_offsets).size_bytes() + std::span(rows.patch_targets).size_bytes() +
+         std::span(rows.patch_symbols).size_bytes() + std::span(rows.symbol_sets).size_bytes();
 }
 
 /// Sets `results[1 + row]` to the result of its reference plus `get_change(patch)` for each of its patches.
@@ -49,11 +44,33 @@ Buffer<SymbolMask> list_removal_masks(const DeltaRows& rows, std::uint32_t first
 
 }  // namespace
 
-SweepGraph::SweepGraph(const Shard& shard, InputRows& input)
-    : SweepGraph(shard, input, collect_targets(shard, input)) {}
+/// The result of a first pass, which finds the ghosts.
+struct SweepGraph::ScannedInput {
+  ScannedInput(const Shard& shard, InputRows& input) : slots(shard), decoded_chunks(shard.chunks.size()) {
+    if (shard.rank_count == 1) return;
+    // Nothing else is allocated yet, and the delta rows take the place of these rows.
+    const std::uint64_t max_bytes = shard.memory.get_spare_bytes(input.get_memory_bytes()) / 4;
+    std::uint64_t byte_count = 0;
+    for (const Chunk& chunk : shard.chunks) {
+      shard.report_step({"finding ghosts", chunk.first_index, shard.local_state_count});
+      const bool keeps_rows = byte_count < max_bytes;
+      input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) {
+        slots.add_targets(rows.patch_targets);
+        if (keeps_rows)
+          byte_count +=
+              count_decoded_bytes(decoded_chunks[chunk.first_index >> shard.chunk_bits].emplace_back(rows));
+      });
+    }
+  }
 
-SweepGraph::SweepGraph(const Shard& shard, InputRows& input, SlotTable&& slots)
-    : shard_(shard), ghosts_(shard, slots.assign_slots()) {
+  SlotTable slots;
+  std::vector<std::vector<PackedRows>> decoded_chunks;  ///< Empty for a chunk that must be decoded again.
+};
+
+SweepGraph::SweepGraph(const Shard& shard, InputRows& input) : SweepGraph(shard, input, {shard, input}) {}
+
+SweepGraph::SweepGraph(const Shard& shard, InputRows& input, ScannedInput&& scanned)
+    : shard_(shard), ghosts_(shard, scanned.slots.assign_slots()) {
   const std::uint64_t spare_bytes =
       shard.memory.get_spare_bytes(kAmpleBytesPerState * shard.local_state_count +
                                    kAmpleBytesPerGhost * (get_slot_count() - shard.local_state_count) +
@@ -69,11 +86,17 @@ SweepGraph::SweepGraph(const Shard& shard, InputRows& input, SlotTable&& slots)
   Buffer<Slot> patch_slots;
   for (const Chunk& chunk : shard.chunks) {
     shard.report_step({"deriving delta rows", chunk.first_index, shard.local_state_count});
+    const std::vector<PackedRows> pieces = std::move(scanned.decoded_chunks[chunk_parts_.size()]);
     chunk_parts_.emplace_back();
-    input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
-      slots.find_slots(rows.patch_targets, patch_slots);
-      builder.convert_piece(rows, patch_slots, narrow_cast(first_state - chunk.first_state), store_part);
-    });
+    std::uint32_t row_count = 0;
+    const auto convert_piece = [&](const PackedRows& rows) {
+      scanned.slots.find_slots(rows.patch_targets, patch_slots);
+      builder.convert_piece(rows, patch_slots, row_count, store_part);
+      row_count += narrow_cast(rows.get_row_count());
+    };
+    std::ranges::for_each(pieces, convert_piece);
+    if (pieces.empty())
+      input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) { convert_piece(rows); });
   }
   input.release_buffers();
 }

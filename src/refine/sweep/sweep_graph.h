@@ -6,8 +6,6 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-class SlotTable;
-
 /// A list of slots for each row of a chunk.
 struct RowTargets {
   std::span<const Slot> get_targets(std::size_t row) const {
@@ -91,7 +89,9 @@ class SweepGraph {
     std::optional<ScratchRecord> record;
   };
 
-  SweepGraph(const Shard& shard, InputRows& input, SlotTable&& slots);
+  struct ScannedInput;
+
+  SweepGraph(const Shard& shard, InputRows& input, ScannedInput&& scanned);
 
   static void select_slots(std::span<const Slot> slots, auto& is_selected, Buffer<bool>& results) {
     results.resize(slots.size());
