@@ -1,5 +1,5 @@
-// Counts the collective operations, the bytes and the processor time of each step of a job, with the messages
-// and the log of a cluster (docs/algorithm.md).
+// Counts the collective operations, the bytes, the processor time and the memory of each step of a job, with
+// the messages and the log of a cluster (docs/algorithm.md).
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -9,8 +9,10 @@
 #include "base/posix_clock.h"
 #include "base/record_codec.h"
 #include "bench/support/run_tool.h"
+#include "bench/traffic/heap_meter.h"
 #include "collective/in_process.h"
 #include "engine/engine.h"
+#include "engine/resources.h"
 #include "rows/input_segments.h"
 
 namespace dfamin {
@@ -20,6 +22,7 @@ struct Traffic {
   std::uint64_t operation_count = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t stored_byte_count = 0;
+  std::int64_t peak_heap_bytes = 0;            ///< Without the input rows, which are views of the store.
   std::chrono::microseconds processor_time{};  ///< Outside the collective operations.
 };
 
@@ -76,6 +79,10 @@ class CountingRank final : public Communicator, public ProgressSink, public Segm
   std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
     const std::lock_guard lock(mutex_);
     traffic_->stored_byte_count += content.size();
+    traffic_->peak_heap_bytes = std::max(traffic_->peak_heap_bytes, heap_meter_.take_peak_bytes());
+    content.shrink_to_fit();
+    heap_meter_.exclude_bytes(std::ssize(content));
+    heap_meter_.take_peak_bytes();
     return store_.put_segment(std::move(content), retention);
   }
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
@@ -92,7 +99,8 @@ class CountingRank final : public Communicator, public ProgressSink, public Segm
   bool poll_checkpoint_timer() override { return false; }
   void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
 
-  void charge_processor_time() {
+  void charge_usage() {
+    traffic_->peak_heap_bytes = std::max(traffic_->peak_heap_bytes, heap_meter_.take_peak_bytes());
     const std::chrono::microseconds time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     traffic_->processor_time += time - std::exchange(last_time_, time);
   }
@@ -100,13 +108,13 @@ class CountingRank final : public Communicator, public ProgressSink, public Segm
  private:
   void begin_entry(const std::string& name) {
     const std::lock_guard lock(mutex_);
-    charge_processor_time();
+    charge_usage();
     traffic_ = &log_[name];
   }
 
   template <typename Operation>
   std::invoke_result_t<Operation> run_untimed(Operation run_operation) {
-    charge_processor_time();
+    charge_usage();
     auto result = run_operation();
     last_time_ = read_clock(CLOCK_THREAD_CPUTIME_ID);
     return result;
@@ -119,6 +127,7 @@ class CountingRank final : public Communicator, public ProgressSink, public Segm
   std::string position_;
   Traffic* traffic_;
   std::chrono::microseconds last_time_ = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  HeapMeter heap_meter_;
   std::mutex mutex_;  ///< Guards `traffic_` and its target against the rank's background threads.
 };
 
@@ -127,6 +136,8 @@ struct Arguments {
   Rank rank_count = 16;
   RefineOptions options;
   bool lists_rounds = false;
+  std::uint64_t memory_bytes_per_state = 0;  ///< 0 for no limit.
+  std::string scratch_directory;
 };
 
 nlohmann::json measure_job(const Arguments& arguments) {
@@ -135,16 +146,25 @@ nlohmann::json measure_job(const Arguments& arguments) {
   const StoredInput input = store_parts(store, open_parts(arguments.paths), {rank_count});
   const Placement placement(input.automaton.shape, rank_count);
   std::vector<CountingRank::TrafficLog> logs(rank_count);
+  RefineOptions options = arguments.options;
+  std::optional<ScratchSpace> scratch_space;
+  RankMemory memory;
+  if (arguments.memory_bytes_per_state != 0) {
+    constexpr std::uint64_t kBatchMemoryDivisor = 32;  // That of a job which barely fits its cluster.
+    memory = {arguments.memory_bytes_per_state * input.automaton.shape.state_count / rank_count,
+              &scratch_space.emplace(std::filesystem::path(arguments.scratch_directory) / "traffic-scratch")};
+    limit_batch_memory(memory.budget_bytes / kBatchMemoryDivisor, options);
+  }
   Checkpoint result;
   run_in_process(rank_count, [&](Communicator& inner) {
     CountingRank rank(inner, store, logs[inner.get_rank()], arguments.lists_rounds);
-    RankEnvironment environment{rank, rank, placement, {.compresses_segments = true, .is_resumable = true}};
+    RankEnvironment environment{
+        rank, rank, placement, {.compresses_segments = true, .is_resumable = true}, memory};
     environment.report_step = std::bind_front(&CountingRank::report_step, &rank);
-    Checkpoint checkpoint =
-        get_engine_operations(placement.get_shape())
-            .create_engine()
-            ->run_epoch(environment, {input.automaton, input.checksum}, arguments.options, rank);
-    rank.charge_processor_time();
+    Checkpoint checkpoint = get_engine_operations(placement.get_shape())
+                                .create_engine()
+                                ->run_epoch(environment, {input.automaton, input.checksum}, options, rank);
+    rank.charge_usage();
     if (inner.get_rank() == 0) result = std::move(checkpoint);
   });
 
@@ -153,6 +173,7 @@ nlohmann::json measure_job(const Arguments& arguments) {
   std::map<std::string, double> bytes_per_state;
   std::map<std::string, double> stored_bytes_per_state;
   std::map<std::string, double> nanoseconds_per_state;
+  std::map<std::string, double> heap_bytes_per_state;
   std::vector<double> rank_byte_counts(rank_count);
   for (Rank rank = 0; rank < rank_count; ++rank) {
     for (const auto& [name, traffic] : logs[rank]) {
@@ -162,6 +183,7 @@ nlohmann::json measure_job(const Arguments& arguments) {
       stored_bytes_per_state[name] += static_cast<double>(traffic.stored_byte_count) / state_count;
       nanoseconds_per_state[name] +=
           std::chrono::duration<double, std::nano>(traffic.processor_time).count() / state_count;
+      heap_bytes_per_state[name] += static_cast<double>(traffic.peak_heap_bytes) / state_count;
       rank_byte_counts[rank] += byte_count;
     }
   }
@@ -173,6 +195,7 @@ nlohmann::json measure_job(const Arguments& arguments) {
           {"bytes_per_state", bytes_per_state},
           {"stored_bytes_per_state", stored_bytes_per_state},
           {"nanoseconds_per_state", nanoseconds_per_state},
+          {"heap_bytes_per_state", heap_bytes_per_state},
           {"imbalance", std::ranges::max(rank_byte_counts) * rank_count /
                             std::reduce(rank_byte_counts.begin(), rank_byte_counts.end())}};
 }
@@ -188,6 +211,10 @@ int run_command(int argc, char** argv) {
                  "Smaller inputs get no sweep rounds");
   app.add_option("--spread-keys", arguments.options.spread_key_count, "See RefineOptions::spread_key_count");
   app.add_flag("--by-round", arguments.lists_rounds, "List the steps of each round");
+  CLI::Option* scratch_option =
+      app.add_option("--scratch", arguments.scratch_directory, "Gets the subdirectory traffic-scratch");
+  app.add_option("--memory", arguments.memory_bytes_per_state, "The budget of the ranks, in bytes a state")
+      ->needs(scratch_option);
   CLI11_PARSE(app, argc, argv);
   arguments.options.jump_mode = get_jump_modes().at(jump_mode);
   fmt::print("{}\n", measure_job(arguments).dump());
