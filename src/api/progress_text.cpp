@@ -62,7 +62,6 @@ std::string describe_position(const json& status) {
     items.push_back(describe_state_share(status, "reached_state_count", "reached"));
   if (status.at("phase") == "rounds") {
     items.push_back("round " + format_field(status, "round"));
-    // Hash rounds do not count blocks.
     if (const double block_count = get_number(status, "block_count"); block_count > 1)
       items.push_back(abbreviate_count(block_count) + " blocks");
   }

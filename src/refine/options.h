@@ -10,8 +10,8 @@
 namespace dfamin {
 
 inline constexpr std::uint32_t kFirstSeed = 1;
-/// Chosen patterns can fail the first attempt, and collisions fail all others with a probability below 2^-64.
-/// See "Collisions" in docs/algorithm.md.
+/// Chosen patterns can fail the first attempt, and collisions fail all others with a probability below 2^-64
+/// up to 2^37 states. See "Collisions" in docs/algorithm.md.
 inline constexpr std::uint32_t kMaxSeedCount = 7;
 
 /// No option changes the result. Only those up to `heavy_block_size` change the block
