@@ -10,8 +10,8 @@
 #include "verify/checks/numbering.h"
 #include "verify/failure_propagation.h"
 #include "verify/kernels/checked_lookup.h"
-#include "verify/kernels/expanded_rows.h"
 #include "verify/kernels/multiset_hash.h"
+#include "verify/kernels/row_walk.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace verify {
@@ -86,8 +86,6 @@ std::vector<LoadedColumn> load_columns(std::span<const Shard* const> shards,
   return columns;
 }
 
-StateId copy_state(StateId& state, std::uint32_t /*argument*/) { return state; }
-
 /// A stored column of states. It has its own lookups, because a fault in those of StateMapping, which the
 /// renumbering uses, could cancel.
 class CheckedColumn {
@@ -95,7 +93,7 @@ class CheckedColumn {
   /// Collective. A collective operation must follow the last lookup.
   CheckedColumn(const Shard& shard, const Shape& shape, std::size_t batch_size)
       : mapping_(shard, shape, batch_size),
-        lookup_(get_shard(), get_shard().placement, get_shard().chunks, mapping_.get_array().get_memory()),
+        lookup_(get_shard(), mapping_.get_array().get_memory()),
         batch_size_(batch_size) {}
 
   const Shard& get_shard() const { return mapping_.get_shard(); }
@@ -105,13 +103,12 @@ class CheckedColumn {
   /// As StateMapping::map_states.
   void map_states(std::span<StateId> states) const {
     const StateCount state_count = get_shard().shape.state_count;
-    Buffer<StateId> values;
     for (std::size_t batch_count = states.size() / batch_size_ + 1; batch_count > 0; --batch_count) {
       Buffer<StateId> keys(states.first(states.size() / batch_count));
       std::ranges::replace(keys, kNoState, StateId{0});
       if (!keys.empty() && std::ranges::max(keys) >= state_count)
         fail_check("renumbering: state is {}, expected less than {}", std::ranges::max(keys), state_count);
-      lookup_.query_states(keys)(0, keys.size(), values);
+      const Buffer<StateId> values = lookup_.fetch_values(keys);
       for (std::size_t index = 0; index < keys.size(); ++index)
         states[index] = states[index] == kNoState ? kNoState : values[index];
       states = states.subspan(keys.size());
@@ -120,7 +117,7 @@ class CheckedColumn {
 
  private:
   StateMapping mapping_;
-  CheckedLookup<StateId, Placement, copy_state> lookup_;
+  ColumnLookup lookup_;
   std::size_t batch_size_;
 };
 
@@ -258,25 +255,35 @@ class RenumberingCheck {
     return tasks;
   }
 
-  void hash_piece(AutomatonIndex automaton, const PieceLocation& location, const PackedRows& rows,
-                  std::span<const StateId> states, std::span<const StateId> patch_targets) {
-    expand_table(rows, patch_targets, table_);
-    hasher_.add_rows(states, table_, totals_.rows[automaton]);
+  /// Returns the checksum of a piece of kUserInput, the digest of one of kUserOutput, and otherwise 0.
+  std::uint64_t hash_piece(AutomatonIndex automaton, const PieceLocation& location, const PackedRows& rows,
+                           std::span<const StateId> row_states, std::span<const StateId> patch_targets) {
+    std::uint64_t sum = 0;
+    Buffer<StateId> states;
+    RowWalk(rows).visit_states(patch_targets, [&](const RowWindow<StateId>& window) {
+      states.clear();
+      for (const std::size_t row : window.rows) states.push_back(row_states[row]);
+      hasher_.add_rows(states, window.table, totals_.rows[automaton]);
+      if (automaton == kUserInput) sum += checksum_table(states, window.table);
+      if (automaton == kUserOutput)
+        sum +=
+            digest_table(ranges_[automaton].get_shape(), states, window.table, shard_.profile.digest_formula);
+    });
     totals_.piece_balance -= hash_location(automaton, location);
+    return sum;
   }
 
   void hash_user_piece(AutomatonIndex automaton, const PieceLocation& location, const PackedRowSet& set) {
-    hash_piece(automaton, location, set.rows, set.states, set.rows.patch_targets);
+    const std::uint64_t sum = hash_piece(automaton, location, set.rows, set.states, set.rows.patch_targets);
     if (automaton == kUserInput) {
-      totals_.input_checksum += checksum_table(set.states, table_);
+      totals_.input_checksum += sum;
       return;
     }
     OutputWindows(ranges_[kUserOutput].get_shape(), set.window_count)
         .require_single_window(location.first_state, set);
     totals_.min_window_count = std::min(totals_.min_window_count, set.window_count);
     totals_.max_window_count = std::max(totals_.max_window_count, set.window_count);
-    output_pieces_.push_back({location, digest_table(ranges_[kUserOutput].get_shape(), set.states, table_,
-                                                     shard_.profile.digest_formula)});
+    output_pieces_.push_back({location, sum});
     totals_.output_digest += output_pieces_.back().digest;
   }
 

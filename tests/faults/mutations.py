@@ -41,9 +41,9 @@ MUTATIONS = {
         "total_power_loss", frozenset({"completion"})),
     "no_verification": Mutation(
         (WRONG_MERGE,
-         Edit("src/verify/checks/equivalence.cpp", r"check_(equal_rows|distant_members)\([^)]*\) \{",
+         Edit("src/verify/checks/equivalence.cpp", r"check_(members|totals)\([^)]*\) \{",
               r"\g<0> return;"),
-         Edit("src/verify/verify.cpp", r"check_minimality\(.*")),
+         Edit("src/verify/verify.cpp", r"check_signatures\(.*")),
         "no_faults", WRONG_RESULT_RULES),
     # The control: with verification, the same wrong merge fails the job and yields no result.
     "wrong_merge": Mutation((WRONG_MERGE,), "no_faults", frozenset({"no_failure"}), WRONG_RESULT_RULES),

@@ -9,9 +9,9 @@ void fuzz_input(ByteReader input) {
   GTEST_FLAG_SET(break_on_failure, true);
   const auto seed = input.read_value<std::uint8_t>();
   std::mt19937 random(seed);
-  std::vector<Jump> jumps{{1, JumpRule::kDistance}, {2, JumpRule::kPathHash}};
-  jumps.resize(read_below(input, 3));
-  StoredProof stored(build_proof(generate_automaton(random, 40), jumps, seed), read_below(input, 2) != 0);
+  std::vector<RoundRule> rules{{1, JumpRule::kDistance}, {2, JumpRule::kPathHash}};
+  rules.resize(read_below(input, 3));
+  StoredProof stored(build_proof(generate_automaton(random, 40), rules, seed), read_below(input, 2) != 0);
   RunOptions options{.rank_count = 1 + read_below(input, 2), .batch_bytes = read_below(input, 2)};
 
   std::vector<Bytes> saves;

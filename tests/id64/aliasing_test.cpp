@@ -7,9 +7,10 @@
 #include "rows/row_digest.h"
 #include "rows/row_hasher.h"
 #include "shard/lookup_plan.h"
-#include "verify/kernels/expanded_rows.h"
 #include "verify/kernels/multiset_hash.h"
-#include "verify/kernels/target_hashes.h"
+#include "verify/kernels/row_walk.h"
+#include "verify/kernels/splits.h"
+#include "verify/kernels/target_blocks.h"
 
 namespace dfamin {
 namespace {
@@ -42,7 +43,7 @@ TEST(AliasingTest, RowHashes) {
   using Table = std::span<const StateId>;
   const Shape shape{kMaxStateCount, kSymbolCount};
   const RowHasher identity(generate_row_hash_key(), kSymbolCount);
-  const verify::MultisetHasher multiset(verify::draw_multiset_key(kSymbolCount));
+  const verify::MultisetHasher multiset(ByteReader(verify::draw_multiset_key(kSymbolCount)), kSymbolCount);
   expect_whole_row_counts(kSymbolCount,
                           [&](StateId state, Table table) { return digest_table(shape, state, table); });
   expect_whole_row_counts(
@@ -58,7 +59,10 @@ TEST(AliasingTest, RowHashes) {
   expect_whole_row_counts(kSymbolCount, [&](StateId state, Table table) {
     PackedRows packed;
     pack_rows({kSymbolCount, {narrow_cast<Label>(table[0])}, Buffer<StateId>(table.subspan(1))}, packed);
-    const std::uint64_t checksum = verify::checksum_packed_rows(state, packed);
+    std::uint64_t checksum = 0;
+    verify::RowWalk(packed).visit_states(packed.patch_targets, [&](const auto& window) {
+      checksum += checksum_table(state, kSymbolCount, window.table);
+    });
     EXPECT_EQ(checksum, checksum_table(state, kSymbolCount, table));
     return checksum;
   });
@@ -67,7 +71,7 @@ TEST(AliasingTest, RowHashes) {
 }
 
 TEST(AliasingTest, PairHashes) {
-  const verify::MultisetHasher multiset(verify::draw_multiset_key(1));
+  const verify::MultisetHasher multiset(ByteReader(verify::draw_multiset_key(1)), 1);
   const auto hash_pair = [&](StateId state, StateId value) {
     verify::MultisetHash hash;
     multiset.add_pairs({&state, 1}, {&value, 1}, hash);
@@ -82,29 +86,20 @@ TEST(AliasingTest, PairHashes) {
 
 TEST(AliasingTest, SplitsOfTheVerifier) {
   expect_all_bits_count([](StateId parent) { return verify::SplitCount{parent, 1, 1}.get_key(); });
-  expect_all_bits_count([](StateId parent) {
-    return verify::Subblock{0, 1, parent, 0}.get_balance_term(1, 2, 3);
-  });
-  expect_all_bits_count([](StateCount count) {
-    return verify::Subblock{0, 1, 0, count}.get_balance_term(1, 2, 3);
-  });
+  const verify::MultisetHasher multiset(ByteReader(verify::draw_multiset_key(1)), 1);
+  expect_all_bits_count([&](StateId parent) { return multiset.hash_element(parent, 1, {}); });
+  expect_all_bits_count([&](StateCount count) { return (multiset.hash_element(0, 1, {}) * count).products; });
 }
 
 TEST(AliasingTest, SignaturesOfTheVerifier) {
-  PackedRows rows;
-  pack_rows({1, {0}, {0}}, rows);
-  const verify::SubblockList subblocks{{0, 1}, {{.row = 0, .round = 5, .parent = 0, .child_count = 0}}};
+  const verify::MultisetHasher multiset(ByteReader(verify::draw_multiset_key(1)), 1);
   const auto hash_target = [&](StateId block) {
-    const std::array nodes{verify::AncestorNode{block, verify::kRootBirth, 0}};
-    verify::TargetHashes hashes{};
-    verify::TargetHasher(/*seed=*/1, rows.symbol_count)
-        .hash_subblocks({rows, {nodes, std::array{0U}}, subblocks}, [&](auto hashed) {
-          if (!hashed.empty()) hashes = hashed[0].hashes;
-        });
-    return hashes;
+    const verify::AncestorForest forest{.nodes = {{block, verify::kRootBirth, 0, 0}}};
+    const std::array<verify::NodeHandle, 1 + kRowPadding> targets{};
+    return verify::BlockHasher(forest, multiset.get_linear_hasher(), 1).hash_blocks(targets.data(), 5);
   };
-  expect_all_bits_count([&](StateId block) { return hash_target(block).common; });
-  expect_all_bits_count([&](StateId block) { return hash_target(block).distinguishing; });
+  expect_all_bits_count([&](StateId block) { return hash_target(block).earlier; });
+  expect_all_bits_count([&](StateId block) { return hash_target(block).later; });
 }
 
 TEST(AliasingTest, CachesOfStates) {

@@ -37,7 +37,7 @@ TEST(DenseRowsTest, ChecksEdgesToDistantMember) {
   ASSERT_EQ(proof.state_map[kCopy], 5);
   expect_verdict(proof, kAccepted);
   proof.output.rows.get_row(proof.state_map[790])[2] += 512;
-  expect_verdict(proof, "different output states 5 and 517");
+  expect_verdict(proof, "and its members have different rows");
 }
 
 TEST(DenseRowsTest, EdgesFromDeeperStatesProveNothing) {

@@ -5,6 +5,7 @@
 namespace dfamin {
 namespace {
 
+constexpr const char* kLocalMismatch = "and its members have different rows";
 constexpr const char* kDistantMismatch = "members in other chunks have different rows";
 
 /// Chunks have two states. States 1, 2 and 5 are equivalent, and state 6 is unreachable.
@@ -26,13 +27,14 @@ TEST(EquivalenceTest, AcceptsCorrectResultsOnOneToSevenRanks) {
 TEST(EquivalenceTest, RejectsEveryChangedOutputLabelAndTarget) {
   const Proof correct = build_example();
   for (StateId state = 0; state < correct.output.shape.state_count; ++state) {
+    const std::string expected = fmt::format("output state {} {}", state, kLocalMismatch);
     Proof proof = correct;
     proof.output.rows.labels[state] = 7;
-    expect_verdict(proof, "and 7");
+    expect_verdict(proof, expected);
     for (const std::uint32_t symbol : {0, 1}) {
       proof = correct;
       proof.output.rows.get_row(state)[symbol] ^= 1;
-      expect_verdict(proof, fmt::format("on symbol {}, output state {}", symbol, state));
+      expect_verdict(proof, expected);
     }
   }
 }
@@ -47,10 +49,10 @@ TEST(EquivalenceTest, RejectsWrongMergeOfEachMemberOfLargeBlock) {
   for (StateId state = 0; state < kStateCount; ++state) {
     Proof proof = correct;
     proof.input.rows.get_row(state)[1] = 1;
-    expect_verdict(proof, state < 2 ? "different output states 0 and 1" : kDistantMismatch);
+    expect_verdict(proof, state < 2 ? kLocalMismatch : kDistantMismatch);
     proof = correct;
     proof.input.rows.labels[state] = 9;
-    expect_verdict(proof, state < 2 ? fmt::format("labels {} and 9", state) : kDistantMismatch);
+    expect_verdict(proof, state < 2 ? kLocalMismatch : kDistantMismatch);
   }
 }
 
@@ -78,7 +80,7 @@ TEST(EquivalenceTest, RejectsRandomChangeInPiecesOfManyRows) {
     if (state_count == 1) continue;
     StateId& target = proof.output.rows.targets[random() % proof.output.rows.targets.size()];
     target = (target + 1 + random() % (state_count - 1)) % state_count;
-    expect_verdict(proof, "and its members lead to");
+    expect_verdict(proof, kLocalMismatch);
   }
 }
 
@@ -193,15 +195,14 @@ TEST(ReachabilityTest, IgnoresEdgesOfUnmappedStates) {
 TEST(ReachabilityTest, RejectsDroppedReachableState) {
   Proof proof = build_example();
   proof.state_map[5] = kNoState;
-  expect_verdict(proof, "output states 1 and 4294967295");
+  expect_verdict(proof, kLocalMismatch);
 }
 
 TEST(DatasetTest, RejectsMissingRepeatedCorruptAndSwappedSegments) {
-  StoredProof stored(build_proof(build_example().input, {{}}));
+  StoredProof stored(build_proof(build_example().input, {{1, JumpRule::kPathHash}}));
   Quotient& quotient = stored.quotient;
-  const std::vector<Dataset*> datasets{&stored.input.rows,      &quotient.output.rows,
-                                       &quotient.state_map,     &quotient.lineage,
-                                       &quotient.search_depths, &quotient.jumps[0].records};
+  const std::vector<Dataset*> datasets{&stored.input.rows, &quotient.output.rows,   &quotient.state_map,
+                                       &quotient.lineage,  &quotient.search_depths, &quotient.records};
   for (Dataset* dataset : datasets) {
     const Dataset correct = *dataset;
     std::vector<Dataset> variants(3, correct);

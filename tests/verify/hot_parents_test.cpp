@@ -35,7 +35,7 @@ TEST(HotParentsTest, AcceptsACorrectProofAlsoAfterEachSave) {
   EXPECT_EQ(StoredProof(proof).get_verdict({.rank_count = 40}), kAccepted);
 }
 
-TEST(HotParentsTest, AcceptsJumps) {
+TEST(HotParentsTest, AcceptsRules) {
   for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kPathHash})
     expect_verdict(build_proof(make_chains(), {{kChainLength / 2, rule}}), kAccepted);
 }

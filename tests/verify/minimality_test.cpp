@@ -73,7 +73,7 @@ TEST(MinimalityTest, RejectsMalformedLineages) {
   const Automaton chain = make_chain(3);
   expect_verdict(claim_minimal(chain, {{}, {0, 1}, {0, 0}}), kAccepted);
   expect_verdict(claim_minimal(chain, {{}, {}, {0, 0}}), "has 2 roots");
-  expect_verdict(claim_minimal(chain, {{1, 0}, {2, 1}, {0, 2}}), "not younger than its parent");
+  expect_verdict(claim_minimal(chain, {{1, 0}, {2, 1}, {0, 2}}), "has 0 roots");
   expect_verdict(claim_minimal(chain, {{}, {3, 1}, {0, 0}}), "has parent 3");
   expect_verdict(claim_minimal(chain, {{}, {0, 0xFFFFFFFE}, {0, 0}}), "birth_round 4294967294");
   expect_verdict(claim_minimal(chain, {{}, {2, 0}, {0, 0}}), "not younger than its parent");
@@ -103,10 +103,11 @@ TEST(MinimalityTest, ChecksParentWithManyChildrenInOneRound) {
 }
 
 TEST(MinimalityTest, LimitsLineageDepth) {
-  for (const StateId depth : {33, 34}) {
+  for (const StateId depth : {kMaxLineageDepth, kMaxLineageDepth + 1}) {
     std::vector<Lineage> lineage(depth + 1);
     for (StateId state = 0; state < depth; ++state) lineage[state] = {state + 1, depth - 1 - state};
-    expect_verdict(claim_minimal(make_chain(depth + 1), lineage), depth == 33 ? kAccepted : "depth above 33");
+    expect_verdict(claim_minimal(make_chain(depth + 1), lineage),
+                   depth == kMaxLineageDepth ? kAccepted : "depth above 128");
   }
 }
 

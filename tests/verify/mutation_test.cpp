@@ -28,10 +28,8 @@ class MutationTest : public testing::Test {
   }
 
   Proof generate_proof(StateId max_state_count) {
-    std::vector<Jump> jumps;
-    for (std::uint32_t round = 1 + draw_below(6); round < 5; round += 1 + draw_below(3))
-      jumps.push_back({round, static_cast<JumpRule>(draw_below(2))});
-    return build_proof(generate_input(max_state_count), jumps, random_());
+    const std::vector<RoundRule> rules = draw_below(4) == 0 ? std::vector<RoundRule>() : draw_rules(random_);
+    return build_proof(generate_input(max_state_count), rules, random_());
   }
 
   /// In some calls, expects the same verdict after resuming with other options.
@@ -61,8 +59,6 @@ class MutationTest : public testing::Test {
         if (draw_below(8) == 0) proof.search_depths.clear();
         StoredProof stored(proof, /*is_remote=*/draw_below(2) == 0);
         const std::string verdict = get_verdict(stored);
-        // That limit bounds the work, and is no part of the proof.
-        if (verdict.find("depth above") != std::string::npos) continue;
         ASSERT_EQ(verdict == kAccepted, is_valid_proof(proof)) << verdict;
         if (verdict != kAccepted) {
           ++rejected_count;

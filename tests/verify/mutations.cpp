@@ -1,6 +1,7 @@
 #include "tests/verify/mutations.h"
 
 #include "base/typed_index.h"
+#include "tests/verify/naive_refinement.h"
 
 namespace dfamin {
 namespace {
@@ -94,15 +95,14 @@ struct Mutator {
                       proof.state_map[old.input.shape.start_state]};
     proof.output = {shape, {shape.symbol_count}};
     proof.lineage.clear();
-    for (Jump& jump : proof.jumps) jump.records.clear();
+    proof.records.clear();
     for (const StateId state : representatives) {
       proof.output.rows.labels.push_back(old.input.rows.labels[state]);
       for (const StateId target : old.input.rows.get_row(state))
         proof.output.rows.targets.push_back(proof.state_map[target]);
       Lineage& origin = proof.lineage.emplace_back(old.lineage[old.state_map[state]]);
       if (origin.parent != kNoState) origin.parent = numbers[origin.parent];
-      for (std::size_t jump = 0; jump < old.jumps.size(); ++jump)
-        proof.jumps[jump].records.push_back(old.jumps[jump].records[old.state_map[state]]);
+      proof.records.push_back(old.records[old.state_map[state]]);
     }
   }
 
@@ -131,7 +131,7 @@ struct Mutator {
     Lineage origin = proof.lineage[block];
     if (const std::uint32_t delay = random() % 4; delay > 0) origin = {block, origin.birth_round + delay};
     proof.lineage.push_back(origin);
-    for (Jump& jump : proof.jumps) jump.records.push_back(jump.records[block]);
+    proof.records.push_back(proof.records[block]);
     rebuild_output();
   }
 
@@ -144,23 +144,51 @@ struct Mutator {
     update_members(0);
   }
 
-  void change_jump() {
-    if (proof.jumps.empty()) return;
-    Jump& jump = draw_element(proof.jumps);
-    JumpRecord& record = draw_element(jump.records);
-    auto halves = std::bit_cast<std::array<std::uint32_t, 2>>(record.value);
-    change_value(*draw_element(std::array{&record.parameter, &record.source_tag, halves.data(), &halves[1],
-                                          &jump.round, &jump.symbol}),
-                 4);
-    record.value = std::bit_cast<std::uint64_t>(halves);
+  void change_rule() {
+    if (proof.rules.empty()) return;
+    RoundRule& rule = draw_element(proof.rules);
+    if (random() % 4 == 0) {
+      rule.rule = static_cast<JumpRule>(random() % 3);
+    } else if (rule.lanes.empty() || random() % 4 == 0) {
+      change_value(rule.round, 6);
+    } else {
+      PathLane& lane = draw_element(rule.lanes);
+      change_value(random() % 2 == 0 ? lane.symbol : lane.next_lane, 4);
+    }
   }
 
-  /// Changes the parameters of one state, and keeps the equation solved.
-  void change_jump_parameters() {
-    if (proof.jumps.empty()) return;
-    Jump& jump = draw_element(proof.jumps);
-    draw_element(jump.records) = draw_element(jump.records);
-    solve_jump(proof.output, jump);
+  /// Returns the records of a random state that has some, or null.
+  std::vector<CertificateRecord>* draw_records() {
+    const auto records = std::find_if(proof.records.begin() + draw_output_state(), proof.records.end(),
+                                      [](const auto& list) { return !list.empty(); });
+    return records == proof.records.end() ? nullptr : &*records;
+  }
+
+  void change_record() {
+    std::vector<CertificateRecord>* records = draw_records();
+    if (records == nullptr) return;
+    CertificateRecord& record = draw_element(*records);
+    auto halves = std::bit_cast<std::array<std::uint32_t, 2>>(record.value);
+    std::uint32_t kind = static_cast<std::uint32_t>(record.kind);
+    std::uint32_t lane = record.lane;
+    change_value(*draw_element(std::array{halves.data(), &halves[1], &record.round, &kind, &lane}), 4);
+    record = {record.round, static_cast<RecordKind>(kind), static_cast<std::uint16_t>(lane),
+              std::bit_cast<std::uint64_t>(halves)};
+  }
+
+  void drop_record() {
+    if (auto* records = draw_records()) records->erase(records->begin() + random() % records->size());
+  }
+
+  void copy_record() {
+    if (auto* records = draw_records())
+      set_record(proof, draw_output_state(), CertificateRecord(draw_element(*records)));
+  }
+
+  /// The result of a closure or a path hash that gives some state a wrong value.
+  void refine_with_faults() {
+    if (random() % 2 == 0) split_block();
+    refine_output(proof, random, /*has_faults=*/true);
   }
 
   std::string_view apply_random_mutation() {
@@ -181,8 +209,11 @@ struct Mutator {
         {"merged block", [&] { merge_with_parent(); }},
         {"split block", [&] { split_block(); }},
         {"mapped unreachable state", [&] { map_unreachable_state(); }},
-        {"jump", [&] { change_jump(); }},
-        {"jump parameters", [&] { change_jump_parameters(); }},
+        {"rule", [&] { change_rule(); }},
+        {"record", [&] { change_record(); }},
+        {"dropped record", [&] { drop_record(); }},
+        {"copied record", [&] { copy_record(); }},
+        {"faulty refinement", [&] { refine_with_faults(); }},
     };
     const auto& [name, apply_mutation] = draw_element(mutations);
     apply_mutation();

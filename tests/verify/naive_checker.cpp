@@ -6,7 +6,9 @@
 namespace dfamin {
 namespace {
 
-using Signature = std::vector<StateId>;
+using Signature = std::vector<std::uint64_t>;
+
+constexpr std::uint32_t kRoundLimit = UINT32_MAX - 1;
 
 bool has_valid_numbering(const Proof& proof) {
   StateId next_state = 0;
@@ -58,74 +60,164 @@ bool proves_reachability(const Proof& proof) {
 
 bool is_valid_lineage(const std::vector<Lineage>& lineage) {
   for (Lineage origin : lineage) {
-    std::uint32_t round_limit = std::numeric_limits<std::uint32_t>::max() - 1;
-    for (; origin.parent != kNoState; origin = lineage[origin.parent]) {
-      if (origin.parent >= lineage.size() || origin.birth_round >= round_limit) return false;
+    std::uint32_t round_limit = kRoundLimit;
+    for (std::uint32_t depth = 0; origin.parent != kNoState; origin = lineage[origin.parent]) {
+      if (origin.parent >= lineage.size() || origin.birth_round >= round_limit || ++depth > kMaxLineageDepth)
+        return false;
       round_limit = origin.birth_round;
     }
   }
   return std::ranges::count_if(lineage, [](const Lineage& origin) { return origin.parent == kNoState; }) == 1;
 }
 
-Signature list_fields(const JumpRecord& record) {
-  return {record.parameter, record.source_tag, static_cast<std::uint32_t>(record.value >> 32),
-          static_cast<std::uint32_t>(record.value)};
+bool has_valid_rules(const Proof& proof) {
+  std::uint32_t previous_round = 0;
+  return std::ranges::all_of(proof.rules, [&](const RoundRule& rule) {
+    const auto is_valid_lane = [&](PathLane lane) {
+      return lane.symbol < proof.output.shape.symbol_count && lane.next_lane < rule.lanes.size();
+    };
+    const bool has_valid_lanes = rule.rule == JumpRule::kDistance
+                                     ? rule.lanes.empty()
+                                     : rule.rule == JumpRule::kPathHash && !rule.lanes.empty() &&
+                                           rule.lanes.size() <= kMaxLaneCount &&
+                                           std::ranges::all_of(rule.lanes, is_valid_lane);
+    return has_valid_lanes && rule.round > std::exchange(previous_round, rule.round) &&
+           rule.round < kRoundLimit;
+  });
 }
 
-bool is_valid_jump(const Proof& proof, const Jump& jump) {
-  if (jump.round == 0 || std::ranges::count(proof.jumps, jump.round, &Jump::round) != 1) return false;
-  if (jump.symbol >= proof.output.shape.symbol_count) return false;
-  Jump solved = jump;
-  solve_jump(proof.output, solved);
-  return std::ranges::equal(jump.records, solved.records, {}, list_fields, list_fields);
+bool has_valid_records(const Proof& proof) {
+  return proof.rules.empty() || std::ranges::all_of(proof.records, [&](const auto& records) {
+           std::set<std::tuple<std::uint32_t, RecordKind, std::uint16_t>> keys;
+           return std::ranges::all_of(records, [&](const CertificateRecord& record) {
+             return keys.emplace(record.round, record.kind, record.lane).second &&
+                    std::ranges::count(proof.rules, record.round, &RoundRule::round) == 1 &&
+                    (record.kind == RecordKind::kValue
+                         ? record.lane < kMaxLaneCount
+                         : record.kind < RecordKind::kValue && record.lane == 0);
+           });
+         });
 }
 
-Signature compute_signature(const Proof& proof, StateId state, std::int64_t round) {
-  if (round < -1) return {};
-  Signature signature{proof.output.rows.labels[state]};
-  for (StateId block : proof.output.rows.get_row(state)) {
-    while (proof.lineage[block].parent != kNoState && proof.lineage[block].birth_round > round)
-      block = proof.lineage[block].parent;
-    signature.push_back(block);
-  }
-  for (const Jump& jump : proof.jumps) {
-    if (jump.round <= round + 1)
-      std::ranges::copy(list_fields(jump.records[state]), std::back_inserter(signature));
-  }
-  return signature;
-}
+/// Follows the definitions of automaton/certificate.h.
+class MinimalityChecker {
+ public:
+  explicit MinimalityChecker(const Proof& proof) : proof_(proof) {}
 
-Signature list_jump_parameters(const Proof& proof, StateId state, std::uint32_t round) {
-  const auto jump = std::ranges::find(proof.jumps, round, &Jump::round);
-  if (jump == proof.jumps.end()) return {};
-  const JumpRecord& record = jump->records[state];
-  return list_fields(record.is_active() ? JumpRecord{record.parameter, record.source_tag} : record);
-}
-
-bool has_valid_splits(const Proof& proof) {
-  std::map<std::pair<StateId, std::int64_t>, std::set<Signature>> splits;
-  for (StateId state = 0; state < proof.lineage.size(); ++state) {
-    const StateId parent = proof.lineage[state].parent;
-    const std::int64_t round = proof.lineage[state].birth_round;
-    if (parent == kNoState) continue;
-    if (compute_signature(proof, state, round - 2) != compute_signature(proof, parent, round - 2) ||
-        list_jump_parameters(proof, state, round) != list_jump_parameters(proof, parent, round)) {
-      return false;
+  ViolationCounts count_violations() {
+    std::map<std::pair<StateId, std::int64_t>, std::set<Signature>> splits;
+    std::vector<std::int64_t> last_rounds(proof_.lineage.size(), -1);
+    for (StateId state = 0; state < proof_.lineage.size(); ++state) {
+      const StateId parent = proof_.lineage[state].parent;
+      const std::int64_t round = proof_.lineage[state].birth_round;
+      if (parent == kNoState) continue;
+      for (const StateId open_state : {state, parent})
+        last_rounds[open_state] = std::max(last_rounds[open_state], round);
+      record_violation(kEqualLabels,
+                       round > 0 && proof_.output.rows.labels[state] != proof_.output.rows.labels[parent]);
+      record_violation(kEqualTargets, list_blocks(state, round - 2) != list_blocks(parent, round - 2));
+      record_violation(kEqualResults, compute_result(state, round - 1) != compute_result(parent, round - 1));
+      std::set<Signature>& signatures = splits[{parent, round}];
+      if (signatures.empty()) signatures.insert(compute_signature(parent, round));
+      record_violation(kDistinctSignatures, !signatures.insert(compute_signature(state, round)).second);
     }
-    std::set<Signature>& signatures = splits[{parent, round}];
-    signatures.insert(compute_signature(proof, parent, round - 1));
-    if (!signatures.insert(compute_signature(proof, state, round - 1)).second) return false;
+    for (StateId state = 0; state < proof_.lineage.size(); ++state) {
+      for (const RoundRule& rule : proof_.rules) {
+        if (rule.round <= last_rounds[state] && find_block(state, rule.round) == state)
+          check_equation(state, rule);
+      }
+    }
+    return counts_;
   }
-  return true;
-}
+
+ private:
+  void record_violation(MinimalityCheck check, bool is_violated) { counts_[check] += is_violated ? 1 : 0; }
+
+  StateId find_block(StateId state, std::int64_t round) const {
+    while (proof_.lineage[state].parent != kNoState && proof_.lineage[state].birth_round > round)
+      state = proof_.lineage[state].parent;
+    return state;
+  }
+
+  Signature list_blocks(StateId state, std::int64_t round) const {
+    Signature blocks;
+    for (const StateId target : proof_.output.rows.get_row(state))
+      blocks.push_back(find_block(target, round));
+    return blocks;
+  }
+
+  std::optional<std::uint64_t> find_record(StateId state, std::uint32_t round, RecordKind kind,
+                                           std::uint32_t lane = 0) const {
+    const StateId block = find_block(state, kind == RecordKind::kValue ? round : round - 1);
+    for (const CertificateRecord& record : proof_.records[block]) {
+      if (record.round == round && record.kind == kind && record.lane == lane) return record.value;
+    }
+    return std::nullopt;
+  }
+
+  std::uint64_t get_distance(StateId state, std::uint32_t round) const {
+    return std::max(find_record(state, round, RecordKind::kSource).value_or(0),
+                    find_record(state, round, RecordKind::kValue).value_or(0));
+  }
+
+  Signature compute_result(StateId state, std::int64_t round) {
+    const auto rule = std::ranges::find(proof_.rules, round, &RoundRule::round);
+    if (rule == proof_.rules.end()) return {};
+    const std::span<const StateId> targets = proof_.output.rows.get_row(state);
+    Signature result;
+    for (const auto [symbol, next_lane] : rule->lanes) {
+      const auto value = find_record(targets[symbol], rule->round, RecordKind::kValue, next_lane);
+      record_violation(kSuccessorPresence, !value);
+      result.push_back(value.value_or(0));
+    }
+    if (rule->rule == JumpRule::kPathHash) return result;
+    std::uint64_t distance = find_record(state, rule->round, RecordKind::kSource).value_or(0);
+    const std::uint64_t floor = find_record(state, rule->round, RecordKind::kFloor).value_or(0);
+    for (const StateId target : targets) {
+      const std::uint64_t value = get_distance(target, rule->round);
+      if (value / kDistanceLengthUnit > floor) distance = std::max(distance, value - kDistanceLengthUnit);
+    }
+    return {distance};
+  }
+
+  Signature compute_signature(StateId state, std::int64_t round) {
+    Signature signature = list_blocks(state, round - 1);
+    std::ranges::copy(compute_result(state, round), std::back_inserter(signature));
+    if (round == 0) signature.push_back(proof_.output.rows.labels[state]);
+    return signature;
+  }
+
+  void check_equation(StateId state, const RoundRule& rule) {
+    const Signature result = compute_result(state, rule.round);
+    if (rule.rule == JumpRule::kDistance) {
+      const std::uint64_t distance = get_distance(state, rule.round);
+      record_violation(kDistanceEquation,
+                       distance != result[0] && std::max(distance, result[0]) >= kDistanceLengthUnit);
+    }
+    for (std::uint32_t lane = 0; lane < rule.lanes.size(); ++lane) {
+      const auto value = find_record(state, rule.round, RecordKind::kValue, lane);
+      const Uint128 addend = find_record(state, rule.round, RecordKind::kAddend).value_or(0);
+      record_violation(
+          kPathHashEquation,
+          value && *value != (addend + Uint128{kPathHashMultiplier} * result[lane]) % kPathHashModulus);
+    }
+  }
+
+  const Proof& proof_;
+  ViolationCounts counts_{};
+};
 
 }  // namespace
 
+std::optional<ViolationCounts> count_violations(const Proof& proof) {
+  if (!is_valid_lineage(proof.lineage) || !has_valid_rules(proof) || !has_valid_records(proof))
+    return std::nullopt;
+  return MinimalityChecker(proof).count_violations();
+}
+
 bool is_valid_proof(const Proof& proof) {
   return has_valid_numbering(proof) && is_homomorphism(proof) && proves_reachability(proof) &&
-         is_valid_lineage(proof.lineage) &&
-         std::ranges::all_of(proof.jumps, [&](const Jump& jump) { return is_valid_jump(proof, jump); }) &&
-         has_valid_splits(proof);
+         count_violations(proof) == ViolationCounts{};
 }
 
 }  // namespace dfamin

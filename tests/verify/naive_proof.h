@@ -1,4 +1,4 @@
-// Builds results and certificates in memory, with exact signatures and without the engine.
+// Results and their certificates in memory.
 #pragma once
 
 #include <random>
@@ -9,13 +9,6 @@
 
 namespace dfamin {
 
-struct Jump {
-  std::uint32_t round = 1;
-  JumpRule rule = JumpRule::kDistance;
-  std::uint32_t symbol = 0;
-  std::vector<JumpRecord> records;  ///< One per output state.
-};
-
 /// An input and a Quotient of it, in a form that tests can alter.
 struct Proof {
   Automaton input;
@@ -23,8 +16,8 @@ struct Proof {
   std::vector<StateId> state_map;
   std::vector<SearchDepth> search_depths;
   std::vector<Lineage> lineage;
-  std::vector<Jump> jumps;
-  std::vector<std::vector<TraceWord>> trace_passes;  ///< By input state, for the seed 0.
+  std::vector<RoundRule> rules;
+  std::vector<std::vector<CertificateRecord>> records;  ///< By output state.
 };
 
 /// Each row is a label followed by the targets. The start state is 0.
@@ -34,16 +27,16 @@ Automaton make_automaton(const std::vector<std::vector<StateId>>& rows);
 /// states and similar rows.
 Automaton generate_automaton(std::mt19937& random, StateId max_state_count);
 
-/// Returns a valid proof. Draws the parameters of `jumps` from `seed`, and computes their records.
-Proof build_proof(const Automaton& input, std::vector<Jump> jumps = {}, std::uint32_t seed = 0);
+/// Returns some ascending rules of the rounds 1 to 5, without lanes.
+std::vector<RoundRule> draw_rules(std::mt19937& random);
+
+/// Returns a valid proof. Draws the parameters and the missing lanes of `rules` from `seed`.
+Proof build_proof(const Automaton& input, std::vector<RoundRule> rules = {}, std::uint32_t seed = 0);
 
 /// Returns the claim that `input` is its own minimal automaton, with the given `lineage`.
 Proof claim_minimal(const Automaton& input, std::vector<Lineage> lineage);
 
-/// Modulo kPathHashModulus.
-std::uint64_t raise_to_power(std::uint64_t base, std::uint64_t exponent);
-
-/// Sets the values of the active records of `jump` to the solution of its equation.
-void solve_jump(const Automaton& output, Jump& jump);
+/// Replaces or inserts the record of `state` with the round, kind and lane of `record`.
+void set_record(Proof& proof, StateId state, const CertificateRecord& record);
 
 }  // namespace dfamin

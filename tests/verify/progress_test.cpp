@@ -9,16 +9,13 @@ namespace {
 
 constexpr StateId kBaseCount = 12;
 
-/// Returns the offset of the position of `check` in the saved progress of `stored`.
-std::size_t get_position_offset(const StoredProof& stored, std::uint32_t check) {
-  constexpr std::size_t kKeyOffset = 32;
-  return kKeyOffset + verify::MultisetHasher::get_key_size(stored.input.shape.symbol_count) +
-         check * sizeof(StateId);
-}
+/// The offsets of the positions in saved progress.
+constexpr std::size_t kInputPositionOffset = 16;
+constexpr std::size_t kSignaturePositionOffset = kInputPositionOffset + sizeof(StateId);
 
-/// Edits the saved progress of `stored`, so that it skips `check`.
-void mark_check_complete(const StoredProof& stored, std::uint32_t check, Bytes& save) {
-  std::memcpy(&save[get_position_offset(stored, check)], &kNoState, sizeof(StateId));
+/// Edits saved progress, so that it skips the check whose position is at `offset`.
+void mark_check_complete(std::size_t offset, Bytes& save) {
+  std::memcpy(&save[offset], &kNoState, sizeof(StateId));
 }
 
 /// A cycle of `length` distinct states, each of which precedes `spacing` - 1 unreachable ones.
@@ -31,7 +28,6 @@ Automaton make_cycle(StateId length, StateId spacing = 1) {
 
 /// Keeps only the first save of each resumed run. Returns the positions of the signature check in those.
 std::set<StateId> list_resumed_positions(StoredProof& stored) {
-  const std::size_t offset = get_position_offset(stored, verify::get_signature_check(stored.quotient));
   std::set<StateId> positions;
   Bytes saved_progress;
   for (Rank run = 0; run < 100; ++run) {
@@ -43,7 +39,8 @@ std::set<StateId> list_resumed_positions(StoredProof& stored) {
               kAccepted);
     if (saves.empty()) return positions;
     saved_progress = saves[0];
-    positions.insert(ByteReader(ByteSpan(saved_progress).subspan(offset)).read_value<StateId>());
+    positions.insert(
+        ByteReader(ByteSpan(saved_progress).subspan(kSignaturePositionOffset)).read_value<StateId>());
   }
   ADD_FAILURE() << "the saves do not advance";
   return positions;
@@ -88,11 +85,11 @@ TEST(ProgressTest, ResumesWithAnotherRankCount) {
       build_proof(make_doubled_automaton(), {{1, JumpRule::kDistance}, {2, JumpRule::kPathHash}}), kAccepted);
 }
 
-TEST(ProgressTest, ResumesSweepOfSeveralChecks) {
+TEST(ProgressTest, ResumesWithOrWithoutSavedKeys) {
   constexpr StateId kStateCount = 2 * kBaseCount;
-  // Enough for the records of the jump, but not for all rows.
-  constexpr std::size_t kBatchBytes = kStateCount * sizeof(JumpRecord) + 1;
-  // The keys of the cycle are not saved, so only the position of its jump advances.
+  // Not enough for all rows.
+  constexpr std::size_t kBatchBytes = 400;
+  // The keys of the cycle are not saved, so only the position of its input advances.
   for (const Automaton& input : {make_doubled_automaton(), make_cycle(kStateCount)}) {
     StoredProof stored(build_proof(input, {{1, JumpRule::kDistance}}), /*is_remote=*/true);
     std::vector<Bytes> saves;
@@ -113,7 +110,7 @@ TEST(ProgressTest, ResumedRunSavesWithinTheSignatureSweep) {
     StoredProof stored(build_proof(make_cycle(kLength, 8), {{1, JumpRule::kDistance}}), is_remote);
     const std::set<StateId> positions = list_resumed_positions(stored);
     ASSERT_GE(positions.size(), 4);
-    EXPECT_GE(*positions.rbegin(), kLength * 3 / 4);
+    EXPECT_GE(*positions.rbegin(), stored.input.shape.state_count * 3 / 4);
   }
 }
 
@@ -134,8 +131,8 @@ TEST(ProgressTest, CountsEachRowOnceIfSomeRangeEndsAreNotSaved) {
 TEST(ProgressTest, RepeatsNoSavedBatch) {
   StoredProof stored(build_proof(make_doubled_automaton()));
   const std::vector<Bytes> saves = record_progress(stored, 1, {}, kAccepted);
-  // A chunk has two states, and the end of the last sweep is not saved.
-  ASSERT_EQ(saves.size(), kBaseCount + kBaseCount / 2 - 1);
+  // A chunk has two states.
+  ASSERT_EQ(saves.size(), kBaseCount);
   for (std::size_t index = 0; index < saves.size(); ++index) {
     EXPECT_EQ(record_progress(stored, 1, saves[index], kAccepted).size(), saves.size() - 1 - index);
   }
@@ -163,17 +160,19 @@ TEST(ProgressTest, FindsUnreachableStateAcrossInterruption) {
 TEST(ProgressTest, RejectsPositionThatSkipsSignatures) {
   StoredProof stored(claim_minimal(make_automaton({{0, 1, 2}, {1, 1, 1}, {1, 2, 2}}), {{}, {0, 0}, {0, 0}}));
   Bytes save = record_progress(stored, 1, {}, "equal signatures").back();
-  mark_check_complete(stored, verify::get_signature_check(stored.quotient), save);
-  record_progress(stored, 2, save, "3 subblocks have no signature");
+  mark_check_complete(kSignaturePositionOffset, save);
+  record_progress(stored, 2, save, "of 3 subblocks have a signature");
 }
 
-TEST(ProgressTest, RejectsPositionThatSkipsJumpEquations) {
+TEST(ProgressTest, RejectsPositionThatSkipsEquationsOrInputRows) {
   StoredProof stored(build_proof(make_doubled_automaton(), {{1, JumpRule::kDistance}}));
-  std::vector<Bytes> saves = record_progress(stored, 1, {}, kAccepted);
-  Bytes& save = saves.at(kBaseCount - 1);  // The end of the input sweep.
+  Bytes save = record_progress(stored, 1, {}, kAccepted).at(0);
   record_progress(stored, 2, save, kAccepted);
-  mark_check_complete(stored, verify::kFirstJumpCheck, save);
-  record_progress(stored, 2, save, "0 jump equations were checked");
+  Bytes skipping_signatures = save;
+  mark_check_complete(kSignaturePositionOffset, skipping_signatures);
+  record_progress(stored, 2, skipping_signatures, "the saved progress has");
+  mark_check_complete(kInputPositionOffset, save);
+  record_progress(stored, 2, save, "the stored input has checksum");
 }
 
 TEST(ProgressTest, IgnoresProgressOfAnotherQuotient) {
@@ -182,7 +181,8 @@ TEST(ProgressTest, IgnoresProgressOfAnotherQuotient) {
   const std::vector<Bytes> saves = record_progress(correct, 1, {}, kAccepted);
   proof.output.rows.labels[0] = 7;
   proof.search_depths.clear();
-  EXPECT_THAT(StoredProof(proof).get_verdict({.saved_progress = saves.back()}), HasSubstr("and 7"));
+  EXPECT_THAT(StoredProof(proof).get_verdict({.saved_progress = saves.back()}),
+              HasSubstr("output state 0 and its members"));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "tests/verify/stored_proof.h"
 
+#include "automaton/record_piece.h"
 #include "base/record_codec.h"
 #include "collective/in_process.h"
 #include "rows/row_codec.h"
@@ -80,32 +81,29 @@ StoredProof::StoredProof(const Proof& proof, bool is_remote)
   quotient = {store_rows(store, output_ends, proof.output), store_column(store, chunk_ends, proof.state_map),
               store_column(store, output_ends, proof.lineage),
               store_column(store, chunk_ends, proof.search_depths)};
-  for (const std::span<const TraceWord> words : proof.trace_passes) {
-    quotient.traces.passes[quotient.traces.pass_count++] = store_pieces(
-        store, chunk_ends, words.size(),
-        [&](StateId first, StateId count) { return Bytes(std::as_bytes(words.subspan(first, count))); });
-  }
-  for (const Jump& jump : proof.jumps) {
-    std::vector<JumpRecord> records(proof.state_map.size());
-    std::ranges::transform(proof.state_map, records.begin(), [&](StateId output_state) {
-      return output_state >= jump.records.size() ? JumpRecord{} : jump.records[output_state];
-    });
-    quotient.jumps.push_back({jump.round, jump.rule, jump.symbol, store_column(store, chunk_ends, records)});
-  }
+  quotient.rules = proof.rules;
+  if (proof.rules.empty()) return;
+  quotient.records =
+      store_pieces(store, output_ends, proof.records.size(), [&](StateId first, StateId count) {
+        RecordPiece piece{.offsets = {0}};
+        for (const std::vector<CertificateRecord>& records : std::span(proof.records).subspan(first, count)) {
+          piece.records.append(records);
+          piece.offsets.push_back(piece.records.size());
+        }
+        return encode_record_piece(piece);
+      });
 }
 
 std::string StoredProof::get_verdict(const RunOptions& options) {
   const Placement placement(input.shape, options.rank_count);
   // Only rank 0 has the datasets.
   const StoredAutomaton input_header{input.shape};
-  Quotient quotient_header{.output = {quotient.output.shape},
-                           .jumps = quotient.jumps,
-                           .traces = {quotient.traces.seed, quotient.traces.pass_count}};
-  for (JumpCertificate& jump : quotient_header.jumps) jump.records.clear();
+  const Quotient quotient_header{.output = {quotient.output.shape}, .rules = quotient.rules};
 
   std::vector<std::string> verdicts(options.rank_count, kAccepted);
   run_in_process(options.rank_count, [&](Communicator& communicator) {
-    const Shard shard(communicator, store, placement, {.shares_memory = !store.is_remote()});
+    Shard shard(communicator, store, placement, {.shares_memory = !store.is_remote()});
+    shard.memory = options.memory;
     VerificationTask task{shard.rank == 0 && !options.edit_loaded_input ? input : input_header,
                           input_checksum,
                           shard.rank == 0 ? quotient : quotient_header,
@@ -147,14 +145,14 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
 std::vector<Dataset*> StoredProof::list_datasets() {
   std::vector<Dataset*> datasets{&input.rows, &quotient.output.rows, &quotient.state_map, &quotient.lineage,
                                  &quotient.search_depths};
-  for (JumpCertificate& jump : quotient.jumps) datasets.push_back(&jump.records);
+  if (!quotient.records.empty()) datasets.push_back(&quotient.records);
   return datasets;
 }
 
 void expect_verdict_after_sparse_saves(const Proof& proof, const std::string& expected) {
   constexpr std::uint32_t kSeedCount = 8;
-  // The first gives each check its own sweep, and the second lets checks share a sweep of several ranges.
-  const std::array<std::size_t, 2> batch_sizes{1, proof.state_map.size() * sizeof(JumpRecord) + 1};
+  // With the first, each range has one task of a rank.
+  const std::array<std::size_t, 2> batch_sizes{1, proof.state_map.size() * 16 + 1};
   StoredProof stored(proof, /*is_remote=*/true);
   const auto list_saves = [&](std::uint32_t seed, ByteSpan saved_progress) {
     std::vector<Bytes> saves;

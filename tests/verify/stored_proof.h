@@ -26,6 +26,7 @@ struct RunOptions {
   /// If set, a save is due only at the range ends that this seed selects.
   std::optional<std::uint32_t> save_seed;
   bool is_resumed = false;
+  RankMemory memory;
 };
 
 /// A Proof in a SegmentStore. The input has two pieces per chunk.

@@ -1,37 +1,45 @@
 // Equivalence: for each mapped state s and symbol a, label(s) = label(m(s)) and m(next(s, a)) = next(m(s),
-// a). A member in the chunk of its representative is compared exactly. The others, the *distant* members, are
-// compared as one multiset, with a hash whose error bound docs/verification.md proves.
+// a). Rows are compared by their LinearHash: directly for a member in the chunk of its representative, and as
+// one multiset for the others, the *distant* members.
+//
+// Input: the checksum of the stored rows equals the one that was computed from the user's files.
 #pragma once
 
-#include "verify/kernels/mapped_rows.h"
-#include "verify/kernels/row_sweep.h"
+#include "verify/checks/reachability.h"
+#include "verify/kernels/row_walk.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
+/// Checks one input chunk.
 class EquivalenceCheck {
  public:
-  /// Appends the digest of each output piece that it expands to `verified_pieces`.
-  EquivalenceCheck(const Context& context, Buffer<VerifiedPiece>& verified_pieces);
+  /// `member_counts` has the number of distant members of each output state whose representative is in the
+  /// chunk, from `first_output_state` on.
+  EquivalenceCheck(const Context& context, StateId first_output_state, std::span<const StateId> member_counts)
+      : hasher_(context.progress.get_hasher()),
+        sums_(context.progress.totals.input),
+        first_output_state_(first_output_state),
+        member_counts_(member_counts),
+        output_hashes_(member_counts.size()) {}
 
-  /// `mapped_targets` has the output state of each patch target. The pieces of a task must be consecutive.
-  void check_piece(const RowPiece& piece, std::span<const StateId> mapped_targets);
+  /// All rows of those output states precede the input pieces.
+  void add_output_rows(const RowWindow<StateId>& window);
 
-  /// For an output piece whose members an earlier run has checked.
-  void expand_output_piece(const TaskPiece& piece);
+  /// `mapped_targets` has the output state of each patch target.
+  void check_piece(const InputPiece& piece, std::span<const StateId> mapped_targets);
 
-  /// `totals` are those of all ranks, after all pieces.
-  static void check_distant_members(const Totals& totals);
+  /// `totals` are those of all ranks, after all chunks.
+  static void check_totals(const Context& context, const Totals& totals);
 
  private:
-  void begin_task(const PieceTask& task);
+  LinearHash hash_row(const RowWindow<StateId>& window, std::size_t index) const;
+  void check_members(const InputPiece& piece, const RowWindow<StateId>& window);
 
-  Progress& progress_;
-  Buffer<VerifiedPiece>& verified_pieces_;
-  Shape output_shape_;
-  DigestFormula digest_formula_;
-  MultisetHasher hasher_;
-  MappedRows mapped_rows_;
-  OutputPiece output_;
+  const MultisetHasher& hasher_;
+  InputSums& sums_;
+  StateId first_output_state_;
+  std::span<const StateId> member_counts_;
+  Buffer<LinearHash> output_hashes_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,86 +1,148 @@
 #include "verify/checks/reachability.h"
 
-#include "shard/shard_io.h"
-#include "verify/kernels/row_edges.h"
+#include <numeric>
+
+#include "verify/kernels/row_walk.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+namespace {
 
-ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const StateId> state_map,
-                                     Buffer<SearchDepth> depths)
-    : shard_(context.shard),
-      has_depths_(context.progress.has_search_depths()),
-      depths_(std::move(depths)),
-      targets_(shard_),
-      lookup_(shard_, shard_.placement, shard_.chunks, targets_.get_memory()) {
+/// Collective. Returns 1 for each local state that still needs a predecessor.
+Buffer<std::uint8_t> find_unproved_states(const Context& context, std::span<const StateId> state_map,
+                                          std::span<const SearchDepth> depths) {
+  const Shard& shard = context.shard;
+  const SavedInput& saved = context.progress.get_saved_input();
   Buffer<std::uint32_t> saved_flags;
-  if (context.progress.get_position(kInputCheck) != 0)
-    saved_flags = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
-  for (const Chunk& chunk : shard_.chunks) {
-    const std::span<Target> targets = targets_.select_range(chunk);
-    for (RowOffset row = 0; row < targets.size(); ++row) {
+  if (saved.position != 0) saved_flags = read_column<std::uint32_t>(shard, saved.unproved_states);
+  Buffer<std::uint8_t> flags(shard.local_state_count);
+  for (const Chunk& chunk : shard.chunks) {
+    for (RowOffset row = 0; row < chunk.state_count; ++row) {
       const std::size_t index = chunk.first_index + row;
-      const bool is_start = chunk.first_state + row == shard_.shape.start_state;
+      const bool is_start = chunk.first_state + row == shard.shape.start_state;
       const bool is_mapped = state_map[index] != kNoState;
-      const SearchDepth depth = has_depths_ ? depths_[index] : static_cast<SearchDepth>(!is_start);
-      if (is_mapped && (depth == 0) != is_start) {
+      if (!depths.empty() && is_mapped && (depths[index] == 0) != is_start) {
         fail_check("state {} has search depth {}, expected 0 for the start state and no other",
-                   chunk.first_state + row, depth);
+                   chunk.first_state + row, depths[index]);
       }
-      targets[row] = {state_map[index],
-                      is_mapped && (saved_flags.empty() || saved_flags[index] != 0) ? depth : 0};
+      flags[index] = is_mapped && !is_start && (saved_flags.empty() || saved_flags[index] != 0) ? 1 : 0;
     }
+  }
+  return flags;
+}
+
+/// A repeated request may still be running.
+bool read_flag(std::uint8_t& flag) { return std::atomic_ref(flag).load(std::memory_order_relaxed) != 0; }
+
+/// Sets each patch's element of `patch_values` to its row's element of `row_values`.
+void spread_values(const PackedRows& rows, std::span<const SearchDepth> row_values,
+                   std::span<SearchDepth> patch_values) {
+  // Patch counts are unpredictable, so each row writes whole groups, and later rows overwrite the excess.
+  constexpr std::size_t kGroupSize = 16;
+  for (std::size_t row = 0; row < row_values.size(); ++row) {
+    const SearchDepth value = row_values[row];
+    const std::size_t end = rows.patch_offsets[row + 1];
+    std::size_t patch = rows.patch_offsets[row];
+    if (end + kGroupSize > patch_values.size()) {
+      std::fill(patch_values.data() + patch, patch_values.data() + end, value);
+      continue;
+    }
+    do {
+      std::fill_n(&patch_values[patch], kGroupSize, value);
+      patch += kGroupSize;
+    } while (patch < end);
   }
 }
 
-std::span<const SearchDepth> ReachabilityCheck::select_depths(const Chunk& chunk) const {
-  return has_depths_ ? std::span(depths_).subspan(chunk.first_index, chunk.state_count) : std::span(depths_);
+/// Sets each patch's element of `patch_values` to the lowest of `row_values` among the rows that contain it.
+void find_patch_minimums(const PackedRows& rows, std::span<const SearchDepth> row_values,
+                         std::span<SearchDepth> patch_values) {
+  spread_values(rows, row_values, patch_values);
+  // A row can lower an inherited patch only if its value is below that of its reference.
+  const auto is_lower = [&](std::size_t row) { return row_values[row] < row_values[rows.references[row]]; };
+  std::size_t first_lower_row = 0;
+  while (first_lower_row < row_values.size() && !is_lower(first_lower_row)) ++first_lower_row;
+  if (first_lower_row == row_values.size()) return;
+  Buffer<std::uint32_t> patches(patch_values.size());
+  std::iota(patches.begin(), patches.end(), 0);
+  RowWalk(rows).visit_indexes(patches, [&](const RowWindow<std::uint32_t>& window) {
+    for (std::size_t index = 0; index < window.rows.size(); ++index) {
+      if (!is_lower(window.rows[index])) continue;
+      const SearchDepth value = row_values[window.rows[index]];
+      for (const std::uint32_t patch : std::span(window.get_targets(index), window.symbol_count)) {
+        if (value < patch_values[patch]) patch_values[patch] = value;
+      }
+    }
+  });
+}
+
+}  // namespace
+
+ReachabilityCheck::ReachabilityCheck(const Context& context, Buffer<StateId> state_map,
+                                     Buffer<SearchDepth> depths)
+    : shard_(context.shard),
+      is_unproved_(shard_, find_unproved_states(context, state_map, depths)),
+      state_map_(shard_, std::move(state_map)) {
+  if (context.progress.has_search_depths()) depths_.emplace(shard_, std::move(depths));
+  lookup_.emplace(shard_, state_map_.get_memory(), std::bind_front(&ReachabilityCheck::mark_proved, this));
 }
 
 /// Sets each patch's element of `source_depths` to the lowest depth of the mapped rows that contain it.
-void ReachabilityCheck::find_source_depths(const RowPiece& piece,
+void ReachabilityCheck::find_source_depths(const InputPiece& piece,
                                            std::span<SearchDepth> source_depths) const {
-  const std::span<const StateId> output_states = piece.select_rows<StateId>(kStateMapColumn);
-  const SearchDepth* depths =
-      has_depths_ ? piece.select_rows<SearchDepth>(kSearchDepthColumn).data() : nullptr;
-  Buffer<SearchDepth> row_depths(output_states.size());
+  Buffer<SearchDepth> row_depths(piece.output_states.size());
   for (RowOffset row = 0; row < row_depths.size(); ++row) {
     const StateId state = piece.first_state + row;
-    const SearchDepth depth = depths != nullptr                   ? depths[row]
-                              : state == shard_.shape.start_state ? 0
-                                                                  : state + 1;
-    row_depths[row] = output_states[row] == kNoState ? std::numeric_limits<SearchDepth>::max() : depth;
+    const SearchDepth depth = depths_ ? piece.depths[row] : state == shard_.shape.start_state ? 0 : state + 1;
+    row_depths[row] = piece.output_states[row] == kNoState ? std::numeric_limits<SearchDepth>::max() : depth;
   }
   find_patch_minimums(piece.rows, row_depths, source_depths);
-  if (!has_depths_)
+  if (!depths_)
     std::ranges::transform(source_depths, piece.rows.patch_targets, source_depths.begin(), std::greater{});
 }
 
-void ReachabilityCheck::visit_targets(const RowBatch& batch, PieceVisitor visit) const {
-  Buffer<SearchDepth> source_depths(batch.targets.states.size());
-  for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths));
-  const auto gather = lookup_.query_states(batch.targets, source_depths);
-  Buffer<StateId> mapped_targets;
-  for (const RowPiece& piece : batch.pieces) {
-    piece.gather_patches(gather, mapped_targets);
-    visit(piece, mapped_targets);
+void ReachabilityCheck::mark_proved(std::span<const std::uint32_t> indexes,
+                                    std::span<const SearchDepth> source_depths) const {
+  const SearchDepth* depths = depths_ ? depths_->get_memory().data() : nullptr;
+  // A second address replaces an unpredictable branch. Needless stores would make the ranks contend for the
+  // cache line of a hot state.
+  std::uint8_t unused_flag = 0;
+  const std::array addresses{&unused_flag, is_unproved_.get_memory().data()};
+  for (std::size_t request = 0; request < indexes.size(); ++request) {
+    const std::size_t index = indexes[request];
+    const auto is_proved =
+        static_cast<std::size_t>(source_depths[request] < (depths == nullptr ? 1 : depths[index]));
+    std::atomic_ref(addresses[is_proved][is_proved * index]).store(0, std::memory_order_relaxed);
   }
+}
+
+Buffer<StateId> ReachabilityCheck::map_targets(std::span<const InputPiece> pieces) const {
+  std::size_t patch_count = 0;
+  for (const InputPiece& piece : pieces) patch_count += piece.rows.patch_targets.size();
+  Buffer<SearchDepth> source_depths(patch_count);
+  Buffer<StateId> targets;
+  targets.reserve(patch_count);
+  for (const InputPiece& piece : pieces) {
+    find_source_depths(piece,
+                       std::span(source_depths).subspan(targets.size(), piece.rows.patch_targets.size()));
+    targets.append(piece.rows.patch_targets);
+  }
+  return lookup_->fetch_values(targets, source_depths);
 }
 
 void ReachabilityCheck::check_all_proved() const {
   for (const Chunk& chunk : shard_.chunks) {
-    const std::span<Target> targets = targets_.select_range(chunk);
-    const auto unproved = std::ranges::find_if(targets, is_unproved);
-    if (unproved == targets.end()) continue;
+    const std::span<std::uint8_t> flags = is_unproved_.select_chunk(chunk);
+    const auto unproved = std::ranges::find_if(flags, read_flag);
+    if (unproved == flags.end()) continue;
     fail_check("state {} is mapped but not proved reachable: no mapped predecessor has a lower depth",
-               chunk.first_state + (unproved - targets.begin()));
+               chunk.first_state + (unproved - flags.begin()));
   }
 }
 
 Dataset ReachabilityCheck::write_unproved_states() const {
   Buffer<std::uint32_t> flags(shard_.local_state_count);
-  for (const Chunk& chunk : shard_.chunks) {
-    std::ranges::transform(targets_.select_range(chunk), &flags[chunk.first_index], is_unproved);
-  }
+  for (const Chunk& chunk : shard_.chunks)
+    std::ranges::transform(is_unproved_.select_chunk(chunk), &flags[chunk.first_index], read_flag);
   return write_column<std::uint32_t>(shard_, flags, Retention::kSave);
 }
 

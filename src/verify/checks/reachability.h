@@ -2,56 +2,59 @@
 // number if no depths are stored.
 #pragma once
 
-#include "verify/kernels/row_sweep.h"
+#include "rows/packed_rows.h"
+#include "verify/context.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+
+/// A piece of the input, with the columns of its rows.
+struct InputPiece {
+  StateId first_state;
+  const PackedRows& rows;
+  std::span<const StateId> output_states;
+  std::span<const SearchDepth> depths;  ///< Empty if none are stored.
+};
 
 /// The evidence travels with the requests that look up the state map, so this class answers those too.
 class ReachabilityCheck {
  public:
-  /// Collective. Restores the saved progress. Targets can be visited after the next exchange.
-  ReachabilityCheck(const Context& context, std::span<const StateId> state_map, Buffer<SearchDepth> depths);
+  /// Collective. The arrays are by LocalIndex, and `depths` is empty if none are stored. Restores the saved
+  /// progress. Has the lifetime requirements of RankService.
+  ReachabilityCheck(const Context& context, Buffer<StateId> state_map, Buffer<SearchDepth> depths);
 
-  /// Returns the kSearchDepthColumn of a local `chunk`.
-  std::span<const SearchDepth> select_depths(const Chunk& chunk) const;
+  std::size_t get_memory_size() const {
+    return std::size_t{shard_.local_state_count} *
+           (1 + sizeof(StateId) + (depths_ ? sizeof(SearchDepth) : 0));
+  }
 
-  using PieceVisitor = absl::FunctionRef<void(const RowPiece&, std::span<const StateId> mapped_targets)>;
+  // Both require a local `chunk`.
+  std::span<const StateId> select_state_map(const Chunk& chunk) const {
+    return state_map_.select_chunk(chunk);
+  }
+  std::span<const SearchDepth> select_depths(const Chunk& chunk) const {
+    return depths_ ? depths_->select_chunk(chunk) : std::span<SearchDepth>();
+  }
 
-  /// Records the edges of `batch`. Calls `visit` with each piece and the output states of its patch targets.
-  void visit_targets(const RowBatch& batch, PieceVisitor visit) const;
+  /// Records the edges of `pieces`. Returns the output state of each of their patch targets. Not collective.
+  Buffer<StateId> map_targets(std::span<const InputPiece> pieces) const;
 
-  /// Requires an exchange after the last batch of any rank.
+  /// Requires an exchange after the last map_targets of any rank.
   void check_all_proved() const;
 
-  /// Collective. Returns a value for Progress::unproved_states.
+  /// Collective. Returns a value for SavedInput::unproved_states.
   Dataset write_unproved_states() const;
 
  private:
-  struct Target {
-    StateId output_state;
-    SearchDepth unproved_depth;  ///< The depth while the state needs a predecessor, and then 0.
-  };
-
-  static StateId visit_target(Target& target, SearchDepth source_depth) {
-    const std::atomic_ref depth(target.unproved_depth);
-    if (source_depth < depth.load(std::memory_order_relaxed)) depth.store(0, std::memory_order_relaxed);
-    return target.output_state;
-  }
-
-  /// A repeated request may still be running.
-  static bool is_unproved(Target& target) {
-    return std::atomic_ref(target.unproved_depth).load(std::memory_order_relaxed) != 0;
-  }
-
-  void find_source_depths(const RowPiece& piece, std::span<SearchDepth> source_depths) const;
+  void find_source_depths(const InputPiece& piece, std::span<SearchDepth> source_depths) const;
+  void mark_proved(std::span<const std::uint32_t> indexes, std::span<const SearchDepth> source_depths) const;
 
   const Shard& shard_;
+  InputArray<std::uint8_t> is_unproved_;
+  InputArray<StateId> state_map_;
   /// Without stored depths, every target has depth 1, and a source has depth 0 if it precedes its target and
   /// depth 1 if not. A request then carries one bit.
-  bool has_depths_;
-  Buffer<SearchDepth> depths_;  ///< By local index, if `has_depths_`.
-  DistributedArray<Target> targets_;
-  CheckedLookup<Target, Placement, visit_target, SearchDepth> lookup_;
+  std::optional<InputArray<SearchDepth>> depths_;
+  std::optional<ColumnLookup> lookup_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -2,7 +2,7 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
-#include "shard/lookup.h"
+#include "shard/distributed_array.h"
 #include "shard/range_reader.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
@@ -13,9 +13,8 @@ using Key = DistinctKeys::Key;
 constexpr std::size_t kKeysPerSegment = (4 << 20) / sizeof(Key);
 /// A key's *fingerprint* is its lowest bits: enough that 1.5% to 3% of the keys of a rank share theirs.
 constexpr unsigned kSpareFingerprintBits = 5;
-/// For a bucket, and an index among two subblocks per state.
-constexpr unsigned kIndexBits = 4 + std::numeric_limits<LocalCount>::digits + 1;
-constexpr unsigned kMaxFingerprintBits = 64 - kIndexBits;
+constexpr unsigned kMaxFingerprintBits = 31;
+constexpr unsigned kIndexBits = 64 - kMaxFingerprintBits;
 
 Rank choose_rank(const Shard& shard, Key key) {
   return shard.placement.get_shares().find_owner(key.hi >> 32, 32);
@@ -50,60 +49,19 @@ Outbox<std::uint64_t> find_repetitions(const Outbox<std::uint32_t>& messages, un
   return indexes;
 }
 
-}  // namespace
-
-DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t expected_count)
-    : shard_(shard), segments_(segments) {
-  for (Bucket& bucket : buckets_) bucket.keys.reserve(expected_count / kBucketCount * 65 / 64);
-  std::vector<SegmentRange> ranges;
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    if (shard.placement.get_shares().find_item_owner(index, segments.size()) == shard.rank)
-      ranges.push_back({segments[index], 0, segments[index].size});
-  }
-  RangeReader reader(shard.store, ranges, /*batch_bytes=*/kKeysPerSegment * sizeof(Key));
-  for (std::size_t count = 0; count < ranges.size(); ++count) {
-    const SharedBytes saved = reader.read_next();
-    for (const Key key : Bytes(saved.bytes).reinterpret_as<Key>()) add_key(key);
-  }
-  for (Bucket& bucket : buckets_) bucket.saved_count = bucket.keys.size();
-  saved_count_ = key_count_;
-}
-
-void DistinctKeys::save_keys() {
-  std::vector<std::future<SegmentRef>> writes;
-  Buffer<Key> unsaved;
-  for (Bucket& bucket : buckets_) {
-    while (bucket.saved_count < bucket.keys.size()) {
-      unsaved.push_back(bucket.keys[bucket.saved_count++]);
-      if (++saved_count_ < key_count_ && unsaved.size() < kKeysPerSegment) continue;
-      writes.push_back(shard_.store.put_segment(std::exchange(unsaved, {}).reinterpret_as<std::byte>(),
-                                                Retention::kScratch));
-    }
-  }
-  Buffer<SegmentRef> segments;
-  for (std::future<SegmentRef>& write : writes) segments.push_back(write.get());
-  std::ranges::copy(gather_records<SegmentRef>(shard_.communicator, segments), std::back_inserter(segments_));
-}
-
-// Each key has a rank. The ranks first compare fingerprints, and then the whole keys that share theirs.
-bool DistinctKeys::search_slice(std::size_t slice, std::size_t slice_count, unsigned fingerprint_bits) const {
-  const Rank rank_count = shard_.rank_count;
-  Outbox<std::uint64_t> entries(rank_count);  // A fingerprint above the index of its key.
-  const std::size_t first_bucket = kBucketCount * slice / slice_count;
-  const std::size_t end_bucket = kBucketCount * (slice + 1) / slice_count;
+/// Collective. Returns whether this rank has found a duplicate among the `keys` of all ranks. Each key has a
+/// rank. The ranks first compare fingerprints, and then the whole keys that share theirs.
+bool search_keys(const Shard& shard, std::span<const Key> keys, unsigned fingerprint_bits) {
+  if (keys.size() >> kIndexBits != 0) throw_narrowing_error(keys.size(), std::uint64_t{1} << kIndexBits);
+  Outbox<std::uint64_t> entries(shard.rank_count);  // A fingerprint above the index of its key.
   for (Buffer<std::uint64_t>& rank_entries : entries)
-    rank_entries.reserve(key_count_ * (end_bucket - first_bucket) / kBucketCount / rank_count * 9 / 8);
-  for (std::size_t bucket = first_bucket; bucket < end_bucket; ++bucket) {
-    std::uint64_t index = bucket;
-    for (const Key key : buckets_[bucket].keys) {
-      const std::uint64_t fingerprint = key.lo & ((1U << fingerprint_bits) - 1);
-      entries[choose_rank(shard_, key)].push_back(fingerprint << kIndexBits | index);
-      index += kBucketCount;
-    }
+    rank_entries.reserve(keys.size() / shard.rank_count * 9 / 8);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const std::uint64_t fingerprint = keys[index].lo & ((1U << fingerprint_bits) - 1);
+    entries[choose_rank(shard, keys[index])].push_back(fingerprint << kIndexBits | index);
   }
   const auto get_entry_key = [&](std::uint64_t entry) {
-    const std::uint64_t index = entry & ((std::uint64_t{1} << kIndexBits) - 1);
-    return buckets_[index % kBucketCount].keys[index / kBucketCount];
+    return keys[entry & ((std::uint64_t{1} << kIndexBits) - 1)];
   };
   const auto have_equal_keys = [&](std::uint64_t left, std::uint64_t right) {
     return (left ^ right) >> kIndexBits == 0 && are_equal(get_entry_key(left), get_entry_key(right));
@@ -113,7 +71,7 @@ bool DistinctKeys::search_slice(std::size_t slice, std::size_t slice_count, unsi
   bool has_equal = false;
   Outbox<std::uint32_t> messages;
   for (Buffer<std::uint64_t>& rank_entries : entries) {
-    if (!shard_.profile.shares_memory) {
+    if (!shares_arrays(shard)) {
       // Sorted fingerprints compress, and a frequent key is found before it floods its rank.
       sort(rank_entries.data(), rank_entries.size(), hwy::SortAscending());
       has_equal |= std::ranges::adjacent_find(rank_entries, have_equal_keys) != rank_entries.end();
@@ -123,26 +81,108 @@ bool DistinctKeys::search_slice(std::size_t slice, std::size_t slice_count, unsi
                            [](std::uint64_t entry) { return entry >> kIndexBits; });
   }
   Outbox<std::uint64_t> indexes =
-      find_repetitions(exchange_records(shard_.communicator, messages).messages, fingerprint_bits);
-  indexes = exchange_records(shard_.communicator, indexes).messages;
+      find_repetitions(exchange_records(shard.communicator, messages).messages, fingerprint_bits);
+  indexes = exchange_records(shard.communicator, indexes).messages;
 
-  Outbox<Key> outbox(rank_count);
-  for (Rank rank = 0; rank < rank_count; ++rank) {
+  Outbox<Key> outbox(shard.rank_count);
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
     for (const std::uint64_t index : indexes[rank])
       outbox[rank].push_back(get_entry_key(entries[rank][index]));
   }
-  Buffer<Key> received = concatenate_messages(exchange_records(shard_.communicator, outbox).messages);
+  Buffer<Key> received = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
   sort(received.data(), received.size(), hwy::SortAscending());
   return has_equal || std::ranges::adjacent_find(received, are_equal) != received.end();
 }
 
-bool DistinctKeys::has_duplicate(std::uint64_t total_count, std::size_t slice_count) const {
+}  // namespace
+
+DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments,
+                           std::size_t max_memory_bytes)
+    : shard_(shard),
+      segments_(segments),
+      earlier_segment_count_(segments.size()),
+      spare_bytes_(max_memory_bytes),
+      // The last keys of all buckets take at most a byte for each state.
+      block_key_count_(
+          std::clamp<std::size_t>(std::bit_floor(shard.local_state_count / kBucketCount / sizeof(Key)),
+                                  ScratchRecord::kPageBytes / sizeof(Key), kKeysPerSegment / 4)),
+      scratch_writer_(shard.memory.scratch_space, "signatures") {}
+
+void DistinctKeys::Block::append_keys(Buffer<Key>& destination) const {
+  destination.append(keys);
+  if (spilled) destination.append(spilled->read_bytes().reinterpret_as<Key>());
+}
+
+void DistinctKeys::end_block(Bucket& bucket) {
+  if (bucket.last_keys.empty()) return;
+  bucket.key_count += bucket.last_keys.size();
+  const ByteSpan bytes = std::as_bytes(std::span(bucket.last_keys));
+  Block& block = bucket.blocks.emplace_back();
+  if (bytes.size() > spare_bytes_) block.spilled = scratch_writer_.append_record(bytes);
+  if (block.spilled) return bucket.last_keys.clear();
+  spare_bytes_ -= std::min(spare_bytes_, bytes.size());
+  block.keys = std::move(bucket.last_keys);
+  block.keys.shrink_to_fit();
+  bucket.last_keys.reserve(block.keys.size());
+}
+
+void DistinctKeys::restore_keys() {
+  std::vector<SegmentRange> ranges;
+  for (std::size_t index = 0; index < earlier_segment_count_; ++index) {
+    if (shard_.placement.get_shares().find_item_owner(index, earlier_segment_count_) == shard_.rank)
+      ranges.push_back({segments_[index], 0, segments_[index].size});
+  }
+  RangeReader reader(shard_.store, ranges, /*batch_bytes=*/kKeysPerSegment * sizeof(Key));
+  for (std::size_t count = 0; count < ranges.size(); ++count) {
+    for (const Key key : Bytes(reader.read_next().bytes).reinterpret_as<Key>()) add_key(key);
+  }
+}
+
+void DistinctKeys::save_keys() {
+  // The copies of more writes would need more memory than a batch.
+  constexpr std::size_t kMaxPendingCount = 4;
+  std::deque<std::future<SegmentRef>> writes;
+  Buffer<SegmentRef> segments;
+  Buffer<Key> unsaved;
+  const auto write_segment = [&](std::size_t max_pending_count) {
+    if (!unsaved.empty()) {
+      writes.push_back(shard_.store.put_segment(std::exchange(unsaved, {}).reinterpret_as<std::byte>(),
+                                                Retention::kScratch));
+    }
+    for (; writes.size() > max_pending_count; writes.pop_front()) segments.push_back(writes.front().get());
+  };
+  for (Bucket& bucket : buckets_) {
+    end_block(bucket);
+    while (bucket.saved_block_count < bucket.blocks.size()) {
+      bucket.blocks[bucket.saved_block_count++].append_keys(unsaved);
+      if (unsaved.size() >= kKeysPerSegment) write_segment(kMaxPendingCount);
+    }
+  }
+  write_segment(/*max_pending_count=*/0);
+  std::ranges::copy(gather_records<SegmentRef>(shard_.communicator, segments), std::back_inserter(segments_));
+}
+
+bool DistinctKeys::has_duplicate(std::uint64_t total_count, std::size_t slice_count) {
+  restore_keys();
+  slice_count = std::min(std::bit_ceil(slice_count), kBucketCount);
   const unsigned fingerprint_bits =
       std::min<unsigned>(get_bit_width(total_count / slice_count / shard_.rank_count) + kSpareFingerprintBits,
                          kMaxFingerprintBits);
   bool has_equal = false;
-  for (std::size_t slice = 0; slice < slice_count; ++slice)
-    has_equal |= search_slice(slice, slice_count, fingerprint_bits);
+  Buffer<Key> keys;
+  for (std::span<Bucket> remaining = buckets_; !remaining.empty();) {
+    const std::span<Bucket> slice = remaining.first(kBucketCount / slice_count);
+    remaining = remaining.subspan(slice.size());
+    std::size_t key_count = 0;
+    for (const Bucket& bucket : slice) key_count += bucket.key_count + bucket.last_keys.size();
+    keys.clear();
+    keys.reserve(key_count);
+    for (Bucket& bucket : slice) {
+      for (Block& block : bucket.blocks) std::exchange(block, {}).append_keys(keys);
+      keys.append(std::exchange(bucket, {}).last_keys);
+    }
+    has_equal |= search_keys(shard_, keys, fingerprint_bits);
+  }
   return has_equal;
 }
 

@@ -11,47 +11,56 @@ class DistinctKeys {
  public:
   using Key = hwy::uint128_t;
 
-  /// What has_duplicate needs for each key of a slice.
-  static constexpr std::size_t kBytesPerKey = 40;
+  /// What has_duplicate needs for each key of a slice, the key included.
+  static constexpr std::size_t kBytesPerKey = 44;
 
-  /// Restores this rank's share of the keys of `segments`, which is equal on all ranks.
-  DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t expected_count);
+  /// `segments` has the keys of earlier runs, and is equal on all ranks. Keys beyond `max_memory_bytes` go to
+  /// a scratch file.
+  DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t max_memory_bytes);
 
   void add_key(Key key) {
-    Buffer<Key>& keys = buckets_[(key.lo >> 32) % kBucketCount].keys;
-    // Stolen tasks can exceed the expected count, but rarely by much.
-    if (keys.size() == keys.capacity()) keys.reserve(keys.size() + keys.size() / 4);
-    keys.push_back(key);
-    ++key_count_;
+    Bucket& bucket = buckets_[(key.lo >> 32) % kBucketCount];
+    bucket.last_keys.push_back(key);
+    if (bucket.last_keys.size() == block_key_count_) end_block(bucket);
   }
-
-  std::size_t get_key_count() const { return key_count_; }
-  std::size_t get_unsaved_count() const { return key_count_ - saved_count_; }
 
   /// Collective. Stores the unsaved keys, and appends their segments to `segments` on rank 0.
   void save_keys();
 
-  /// Collective. Returns true on some rank exactly if two keys are equal. `total_count` is the key count of
-  /// all ranks.
-  bool has_duplicate(std::uint64_t total_count, std::size_t slice_count = 1) const;
+  /// Collective, and the last call. Returns true on some rank exactly if two keys are equal. `total_count` is
+  /// the key count of all ranks.
+  bool has_duplicate(std::uint64_t total_count, std::size_t slice_count = 1);
 
  private:
   static constexpr std::size_t kBucketCount = 16;
 
-  /// A slice consists of whole buckets.
-  struct Bucket {
+  struct Block {
+    /// Throws ScratchError.
+    void append_keys(Buffer<Key>& destination) const;
+
     Buffer<Key> keys;
-    std::size_t saved_count = 0;
+    std::optional<ScratchRecord> spilled;
   };
 
-  /// Collective. Returns whether this rank has found a duplicate.
-  bool search_slice(std::size_t slice, std::size_t slice_count, unsigned fingerprint_bits) const;
+  /// A slice consists of whole buckets.
+  struct Bucket {
+    std::vector<Block> blocks;
+    std::size_t saved_block_count = 0;
+    std::size_t key_count = 0;  ///< Of `blocks`.
+    Buffer<Key> last_keys;
+  };
+
+  void end_block(Bucket& bucket);
+  /// Adds this rank's share of the keys of earlier runs.
+  void restore_keys();
 
   const Shard& shard_;
   std::vector<SegmentRef>& segments_;
+  std::size_t earlier_segment_count_;
+  std::size_t spare_bytes_;
+  std::size_t block_key_count_;
+  ScratchWriter scratch_writer_;
   std::array<Bucket, kBucketCount> buckets_;
-  std::size_t key_count_ = 0;
-  std::size_t saved_count_ = 0;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shard/shard.h"
+#include "verify/kernels/checked_lookup.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
@@ -19,12 +19,16 @@ class OutputLayout {
   /// For each of Shard::chunks, its possibly empty range of output states.
   const std::vector<Chunk>& get_ranges() const { return ranges_; }
 
-  /// Requires that `output_state` is below the `state_count` of get_shape().
+  // Both require that `output_state` is below the `state_count` of get_shape().
+
   StateLocation locate_state(StateNumber output_state) const {
-    const std::uint32_t* bucket = &bucket_runs_[output_state >> bucket_bits_];
-    const Run& run = std::ranges::upper_bound(runs_.data() + bucket[0], runs_.data() + bucket[1],
-                                              output_state, {}, &Run::first_state)[-1];
+    const Run& run = *find_run(output_state);
     return {run.location.rank, LocalIndex(run.location.index + (output_state - run.first_state))};
+  }
+
+  OwnerRange find_owner(StateNumber output_state) const {
+    const Run* run = find_run(output_state);
+    return {run->location.rank, run + 1 == runs_.end() ? shape_.state_count : run[1].first_state};
   }
 
  private:
@@ -33,6 +37,13 @@ class OutputLayout {
     StateId first_state = 0;
     StateLocation location;  ///< Of `first_state`.
   };
+
+  const Run* find_run(StateNumber output_state) const {
+    const std::uint32_t* bucket = &bucket_runs_[output_state >> bucket_bits_];
+    return std::ranges::upper_bound(runs_.data() + bucket[0], runs_.data() + bucket[1], output_state, {},
+                                    &Run::first_state) -
+           1;
+  }
 
   Shape shape_;
   LocalCount local_count_ = 0;

@@ -9,7 +9,7 @@ namespace {
 
 /// A rank sends at most this many splits of one parent directly to the parent's owner.
 constexpr std::size_t kMaxDirectSplitCount = 16;
-/// The subblocks of a part are listed at once, and its piece is decoded for them.
+/// A task has this many detached splits for each row of a chunk, at most.
 constexpr std::size_t kMaxPartSplitsPerRow = 4;
 
 /// A stable radix sort. With AVX2, it is faster than a vectorized quicksort.
@@ -60,15 +60,15 @@ Buffer<SplitCount> combine_counts(Buffer<SplitCount> splits) {
 
 /// Returns counts that add up to the local children of each split. A direct-mapped cache combines most
 /// children of a large split.
-Buffer<SplitCount> count_local_children(std::span<const Lineage> lineage) {
+Buffer<SplitCount> count_local_children(std::span<const LocalCertificate::Origin> origins) {
   constexpr unsigned kCacheBits = 11;
   std::array<SplitCount, 1 << kCacheBits> cache{};
-  Buffer<SplitCount> counts(lineage.size());
+  Buffer<SplitCount> counts(origins.size());
   SplitCount* end = counts.data();
-  for (const Lineage child : lineage) {
-    if (child.parent == kNoState) continue;
-    SplitCount split{child.parent, child.birth_round, 1};
-    SplitCount& entry = cache[hash_to_slot(fold_pair(child.birth_round, child.parent), kCacheBits)];
+  for (const LocalCertificate::Origin& child : origins) {
+    if (child.birth == kRootBirth) continue;
+    SplitCount split{child.parent, child.birth - 1, 1};
+    SplitCount& entry = cache[hash_to_slot(fold_pair(split.round, split.parent), kCacheBits)];
     const StateCount kept_count =
         static_cast<std::uint32_t>(entry.get_key() == split.get_key()) * entry.child_count;
     const auto is_evicted = static_cast<int>(kept_count != entry.child_count);
@@ -133,25 +133,14 @@ std::span<const SplitCount> select_splits(std::span<const SplitCount> splits, St
           std::ranges::lower_bound(splits, first_parent + parent_count, {}, get_parent)};
 }
 
-void list_detached_subblocks(const SplitPart& part, SubblockList& subblocks) {
-  subblocks.list.clear();
-  subblocks.offsets.assign(part.state_count + 1, 0);
-  for (const SplitCount& split : part.splits) {
-    subblocks.list.push_back(
-        {narrow_cast(split.parent - part.first_state), split.round, split.parent, split.child_count});
-    ++subblocks.offsets[subblocks.list.back().row + 1];
-  }
-  std::partial_sum(subblocks.offsets.begin(), subblocks.offsets.end(), subblocks.offsets.begin());
-}
-
 }  // namespace
 
-Splits::Splits(const Context& context, Buffer<Lineage> lineage)
-    : context_(context), lineage_(std::move(lineage)) {
+Splits::Splits(const Context& context, std::span<const LocalCertificate::Origin> origins,
+               const OutputPieces& pieces) {
   // A count is sorted, sent and sorted again.
   const std::size_t slice_count = context.count_slices(4 * sizeof(SplitCount));
   const auto count_slice = [&](std::size_t slice) {
-    return count_local_children(select_slice(get_lineage(), slice, slice_count));
+    return count_local_children(select_slice(origins, slice, slice_count));
   };
   HotParents hot_parents(context);
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
@@ -167,89 +156,43 @@ Splits::Splits(const Context& context, Buffer<Lineage> lineage)
       detached_splits_ = merge_counts(detached_splits_, {detached, counts.end()});
       counts.resize(detached - counts.begin());
     }
-    splits_ = merge_counts(splits_, counts);
+    splits_ = splits_.empty() ? std::move(counts) : merge_counts(splits_, counts);
   }
-  if (hot_parents.has_hot_group()) request_parent_pieces();
+  splits_.shrink_to_fit();
+  context.progress.totals.split_count = splits_.size() + detached_splits_.size();
+  if (hot_parents.has_hot_group()) list_detached_parts(context, pieces);
 }
 
-void Splits::request_parent_pieces() {
-  const Shard& shard = context_.shard;
+void Splits::list_detached_parts(const Context& context, const OutputPieces& pieces) {
+  const Shard& shard = context.shard;
   Outbox<StateId> parents(shard.rank_count);
   for (StateId previous = kNoState; const SplitCount& split : detached_splits_) {
     if (std::exchange(previous, split.parent) != split.parent)
-      parents[context_.layout.locate_state(split.parent).rank].push_back(split.parent);
+      parents[context.layout.locate_state(split.parent).rank].push_back(split.parent);
   }
+  const std::vector<Chunk>& ranges = context.layout.get_ranges();
   const auto get_end_state = [](const Chunk& range) { return range.first_state + range.state_count; };
+  Outbox<ParentPiece> replies;
   for (const Buffer<StateId>& message : exchange_records(shard.communicator, parents).messages) {
-    Buffer<Chunk>& ranges = requested_ranges_.emplace_back();
-    Buffer<PieceLocation>& pieces = parent_pieces_.emplace_back();
-    for (const StateId parent : message) {
-      if (!ranges.empty() && parent < get_end_state(ranges.back())) continue;
-      ranges.push_back(*std::ranges::upper_bound(context_.layout.get_ranges(), parent, {}, get_end_state));
-      pieces.push_back(context_.reader.get_output_piece(ranges.back()).location);
+    Buffer<ParentPiece>& reply = replies.emplace_back();
+    for (StateId end_state = 0; const StateId parent : message) {
+      if (parent < end_state) continue;
+      const auto range = std::ranges::upper_bound(ranges, parent, {}, get_end_state);
+      end_state = get_end_state(*range);
+      reply.push_back({shard.chunks[range - ranges.begin()].first_state, pieces.find_rows(*range)});
     }
   }
-  parent_pieces_ = exchange_records(shard.communicator, parent_pieces_).messages;
-}
-
-SplitPart Splits::select_part(const Chunk& range) const {
-  const std::span<const SplitCount> splits = select_splits(splits_, range.first_state, range.state_count);
-  return {range.first_state, range.state_count, select_lineage(range), splits,
-          range.first_index + static_cast<std::size_t>(splits.data() - splits_.data())};
-}
-
-std::vector<SplitPart> Splits::list_detached_parts(const PieceLocation& piece) const {
-  const std::size_t max_count = kMaxPartSplitsPerRow << context_.shard.chunk_bits;
-  std::vector<SplitPart> parts;
-  for (auto splits = select_splits(detached_splits_, piece.first_state, piece.row_count); !splits.empty();
-       splits = splits.subspan(parts.back().splits.size())) {
-    parts.push_back({piece.first_state,
-                     piece.row_count,
-                     {},
-                     splits.first(std::min(splits.size(), max_count)),
-                     lineage_.size() + splits_.size() + (splits.data() - detached_splits_.data())});
-  }
-  return parts;
-}
-
-void Splits::for_each_detached_part(
-    absl::FunctionRef<void(const SplitPart&, const PieceLocation&)> visit) const {
-  for (const Buffer<PieceLocation>& pieces : parent_pieces_) {
-    for (const PieceLocation& piece : pieces) {
-      for (const SplitPart& part : list_detached_parts(piece)) visit(part, piece);
-    }
+  const std::size_t max_count = kMaxPartSplitsPerRow << shard.chunk_bits;
+  for (const ParentPiece& piece :
+       concatenate_messages(exchange_records(shard.communicator, replies).messages)) {
+    for (auto splits = select_splits(detached_splits_, piece.rows.first_state, piece.rows.row_count);
+         !splits.empty(); splits = splits.subspan(detached_parts_.back().splits.size()))
+      detached_parts_.push_back({piece, splits.first(std::min(splits.size(), max_count))});
   }
 }
 
-void list_subblocks(const SplitPart& part, SubblockList& subblocks) {
-  if (part.lineage.empty()) return list_detached_subblocks(part, subblocks);
-  const StateNumber first_state = part.first_state;
-  const std::span<const Lineage> lineage = part.lineage;
-  const std::span<const SplitCount> splits = part.splits;
-  const std::uint32_t root_row =
-      narrow_cast(std::ranges::find_if(lineage, [](Lineage origin) { return origin.parent == kNoState; }) -
-                  lineage.begin());
-  const auto count_births_before = [=](std::uint32_t row) {
-    return row - static_cast<std::uint32_t>(row > root_row);
-  };
-  subblocks.list.resize(count_births_before(narrow_cast(lineage.size())) + splits.size());
-
-  // A merge without unpredictable branches. At first, `offsets` counts only the splits.
-  subblocks.offsets.assign(lineage.size() + 1, 0);
-  for (std::uint32_t index = 0; index < splits.size(); ++index) {
-    const SplitCount split = splits[index];
-    const std::uint32_t row = narrow_cast(split.parent - first_state);
-    subblocks.list[count_births_before(row + 1) + index] = {row, split.round, split.parent,
-                                                            split.child_count};
-    subblocks.offsets[row + 1] = index + 1;
-  }
-  std::uint32_t split_count = 0;
-  for (std::uint32_t row = 0; row < lineage.size(); ++row) {
-    split_count = std::max(split_count, subblocks.offsets[row]);
-    const std::uint32_t offset = subblocks.offsets[row] = count_births_before(row) + split_count;
-    if (row != root_row) subblocks.list[offset] = {row, lineage[row].birth_round, lineage[row].parent, 0};
-  }
-  subblocks.offsets.back() = narrow_cast(subblocks.list.size());
+std::span<const SplitCount> Splits::select_range(const Chunk& range) const {
+  return select_splits(splits_, range.first_state, range.state_count);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,0 +1,60 @@
+// Format: the rules, parents, birth rounds and records of the certificate are in range and in order.
+#pragma once
+
+#include "verify/context.h"
+#include "verify/kernels/output_pieces.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+
+/// A birth round plus 1, or 0 for the root.
+using Birth = std::uint32_t;
+inline constexpr Birth kRootBirth = 0;
+inline constexpr std::uint32_t kMaxRound = std::numeric_limits<Birth>::max() - 2;
+constexpr Birth get_birth(std::uint32_t round) { return round + 1; }
+
+/// The index of a rule, a RecordKind and a lane. It ascends with them.
+class RecordKey {
+ public:
+  static constexpr unsigned kRuleShift = 6;
+
+  RecordKey() = default;
+  constexpr RecordKey(std::uint32_t rule_index, RecordKind kind, std::uint32_t lane = 0)
+      : bits_(rule_index << kRuleShift | (static_cast<std::uint32_t>(kind) + lane)) {}
+
+  std::uint32_t get_rule_index() const { return bits_ >> kRuleShift; }
+  auto operator<=>(const RecordKey&) const = default;
+
+ private:
+  static_assert(static_cast<std::uint32_t>(RecordKind::kValue) + kMaxLaneCount <= 1U << kRuleShift);
+
+  std::uint32_t bits_;
+};
+
+/// A CertificateRecord in 12 bytes.
+struct Record {
+  RecordKey key;
+  PackedUint64 value;
+};
+
+/// The certificate of this rank's output states.
+struct LocalCertificate {
+  struct Origin {
+    PackedId parent;  ///< The root is its own parent.
+    Birth birth;
+    std::uint32_t first_record;
+  };
+
+  std::span<const Origin> get_origins() const { return std::span(origins).first(origins.size() - 1); }
+
+  Buffer<Origin> origins;  ///< By local index. A further one has the end of the records.
+  Buffer<Record> records;
+};
+
+/// Reads `pieces`, and checks all but the order of births, which Ancestry checks, and the number of roots,
+/// which it adds to the totals. Not collective.
+LocalCertificate read_certificate(const Context& context, const OutputPieces& pieces);
+
+/// `totals` are those of all ranks.
+void check_root_count(const Totals& totals);
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,0 +1,184 @@
+#include "verify/kernels/checked_lookup.h"
+
+#include <xxhash.h>
+
+#include "shard/distributed_array.h"
+#include "verify/failure_propagation.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+namespace {
+
+using Message = CheckedLookup::Message;
+
+std::uint64_t hash_message(const Message& message, std::uint64_t hash = 0) {
+  for (const CheckedLookup::Column& column : message)
+    hash = mix_bits(hash) + XXH3_64bits(column.bytes.data(), column.bytes.size());
+  return hash;
+}
+
+/// Only a message that leaves the address space is encoded, and has a hash.
+struct MessageHeader {
+  std::uint64_t is_encoded = 0;
+  std::uint64_t hash = 0;  ///< Of a reply and its request.
+};
+
+Bytes write_message(MessageHeader header, Message message) {
+  ByteWriter writer;
+  writer.write_value(header);
+  for (CheckedLookup::Column& column : message) {
+    writer.write_array(header.is_encoded != 0 ? encode_records(column.bytes, column.word_count)
+                                              : std::move(column.bytes));
+  }
+  return writer.take_bytes();
+}
+
+std::pair<MessageHeader, Message> read_message(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const auto header = reader.read_value<MessageHeader>();
+  Message message;
+  for (CheckedLookup::Column& column : message) {
+    const ByteSpan stored = reader.read_bytes(reader.read_value<std::uint64_t>());
+    column.bytes = header.is_encoded != 0 ? decode_records(stored) : Bytes(stored);
+  }
+  return {header, std::move(message)};
+}
+
+/// Returns the index of each of the ascending `states`, which must be in `ranges`.
+Buffer<std::uint32_t> find_local_indexes(std::span<const Chunk> ranges, std::span<const StateId> states) {
+  Buffer<std::uint32_t> indexes(states.size());
+  const auto get_end_state = [](const Chunk& range) { return range.first_state + range.state_count; };
+  Chunk range;
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    const StateId state = states[index];
+    if (state - range.first_state >= range.state_count) {
+      const auto next_range = std::ranges::upper_bound(ranges, state, {}, get_end_state);
+      if (next_range == ranges.end() || state < next_range->first_state)
+        throw CorruptDataError(
+            fmt::format("a lookup requests state {} from another rank than its owner", state));
+      range = *next_range;
+    }
+    indexes[index] = range.first_index + narrow_cast(state - range.first_state);
+  }
+  return indexes;
+}
+
+}  // namespace
+
+LookupPlan list_distinct_states(std::span<const StateId> states) {
+  LookupPlan plan(/*rank_count=*/1, states, [](StateId /*state*/) { return StateLocation{}; });
+  const std::span<const StateId> keys = plan.get_requested_keys();
+  const std::span<const std::uint32_t> requests = plan.get_request_indexes();
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    if (requests[index] >= keys.size() || keys[requests[index]] != states[index])
+      fail_check("a lookup has no request for state {}", states[index]);
+  }
+  return plan;
+}
+
+CheckedLookup::CheckedLookup(const Shard& shard, std::function<OwnerRange(StateId)> find_owner,
+                             std::span<const Chunk> ranges, Answer answer)
+    : shard_(shard),
+      find_owner_(std::move(find_owner)),
+      ranges_(ranges),
+      answer_(std::move(answer)),
+      service_(shard.communicator, std::bind_front(&CheckedLookup::answer_request, this)) {}
+
+Bytes CheckedLookup::answer_request(ByteSpan encoded) const {
+  auto [header, request] = read_message(encoded);
+  const std::uint64_t request_hash = header.is_encoded != 0 ? hash_message(request) : 0;
+  const auto states = std::move(request[0].bytes).reinterpret_as<StateId>();
+  const auto arguments = std::move(request[1].bytes).reinterpret_as<SearchDepth>();
+  if (!arguments.empty() && arguments.size() != states.size())
+    throw CorruptDataError("a lookup has another number of arguments than of states");
+  Message reply = answer_(find_local_indexes(ranges_, states), arguments);
+  if (header.is_encoded != 0) header.hash = hash_message(reply, request_hash);
+  return write_message(header, std::move(reply));
+}
+
+void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<const SearchDepth> arguments,
+                                  ReplyReader read_replies) const {
+  std::vector<std::pair<Rank, std::span<const StateId>>> runs;
+  std::vector<Message> messages(shard_.rank_count, {{{{}, kWordsPerId}, {{}, kWordsPerId}}});
+  for (std::size_t first = 0; first < states.size(); first += runs.back().second.size()) {
+    const auto [owner, end_state] = find_owner_(states[first]);
+    std::size_t end = first + 1;
+    while (end < states.size() && states[end] < end_state) ++end;
+    runs.emplace_back(owner, states.subspan(first, end - first));
+    messages[owner][0].bytes.append(std::as_bytes(runs.back().second));
+    if (!arguments.empty())
+      messages[owner][1].bytes.append(std::as_bytes(arguments.subspan(first, end - first)));
+  }
+
+  std::vector<Bytes> encoded(messages.size());
+  std::vector<std::optional<std::uint64_t>> request_hashes(messages.size());
+  for (Rank rank = 0; rank < messages.size(); ++rank) {
+    if (messages[rank][0].bytes.empty()) continue;
+    if (rank != shard_.rank && !shares_arrays(shard_)) request_hashes[rank] = hash_message(messages[rank]);
+    encoded[rank] = write_message({request_hashes[rank] ? 1U : 0U}, std::move(messages[rank]));
+  }
+  encoded = service_.call_ranks(std::move(encoded));
+
+  std::vector<std::array<ByteReader, 2>> readers;
+  for (Rank rank = 0; rank < messages.size(); ++rank) {
+    MessageHeader header;
+    if (!encoded[rank].empty())
+      std::tie(header, messages[rank]) = read_message(std::exchange(encoded[rank], {}));
+    if (request_hashes[rank] && header.hash != hash_message(messages[rank], *request_hashes[rank]))
+      fail_check("a lookup returned other values than the owners of its states sent");
+    readers.push_back({ByteReader(messages[rank][0].bytes), ByteReader(messages[rank][1].bytes)});
+  }
+  for (const auto& [owner, run] : runs) read_replies(run, readers[owner][0], readers[owner][1]);
+}
+
+ColumnLookup::ColumnLookup(const Shard& shard, std::span<const StateId> values, Observer observe)
+    : is_shared_(shares_arrays(shard)),
+      values_(values),
+      observe_(std::move(observe)),
+      lookup_(
+          shard,
+          [&shard](StateId state) {
+            return OwnerRange{shard.placement.locate_state(state).rank,
+                              shard.placement.get_first_state((state >> shard.chunk_bits) + 1)};
+          },
+          shard.chunks,
+          [this](std::span<const std::uint32_t> indexes, std::span<const SearchDepth> arguments) {
+            return Message{CheckedLookup::Column::wrap_records(read_values(indexes, arguments))};
+          }) {}
+
+Buffer<StateId> ColumnLookup::read_values(std::span<const std::uint32_t> indexes,
+                                          std::span<const SearchDepth> arguments) const {
+  if (!arguments.empty()) observe_(indexes, arguments);
+  Buffer<StateId> values(indexes.size());
+  for (std::size_t index = 0; index < indexes.size(); ++index) {
+    prefetch_to_l2(&values_[indexes[std::min(index + 3 * kPrefetchDistance, indexes.size() - 1)]]);
+    values[index] = values_[indexes[index]];
+  }
+  return values;
+}
+
+Buffer<StateId> ColumnLookup::fetch_values(std::span<const StateId> states,
+                                           std::span<const SearchDepth> arguments) const {
+  if (Buffer<std::uint32_t> storage; is_shared_)
+    return read_values(view_as_indexes(states, storage), arguments);
+  const LookupPlan plan = list_distinct_states(states);
+  const std::span<const std::uint32_t> requests = plan.get_request_indexes();
+  Buffer<SearchDepth> minimums(arguments.empty() ? 0 : plan.get_requested_keys().size(),
+                               std::numeric_limits<SearchDepth>::max());
+  for (std::size_t index = 0; index < arguments.size(); ++index)
+    minimums[requests[index]] = std::min(minimums[requests[index]], arguments[index]);
+
+  Bytes replies;
+  replies.reserve(plan.get_requested_keys().size_bytes());
+  lookup_.fetch_replies(plan.get_requested_keys(), minimums,
+                        [&](std::span<const StateId> run, ByteReader& reader, ByteReader& /*rest*/) {
+                          replies.append(reader.read_bytes(run.size_bytes()));
+                        });
+  minimums = {};
+  const auto distinct_values = std::move(replies).reinterpret_as<StateId>();
+  Buffer<StateId> values(states.size());
+  for (std::size_t index = 0; index < values.size(); ++index)
+    values[index] = distinct_values[requests[index]];
+  return values;
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

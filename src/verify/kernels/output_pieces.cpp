@@ -1,0 +1,34 @@
+#include "verify/kernels/output_pieces.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+namespace {
+
+void require_output_coverage(const OutputLayout& layout, std::span<const PieceLocation> found) {
+  auto piece = found.begin();
+  for (const Chunk& range : layout.get_ranges()) {
+    if (range.state_count == 0) continue;
+    if (piece == found.end() || piece->first_state != range.first_state ||
+        piece->row_count != range.state_count)
+      fail_check("dataset has no piece of {} rows at output state {}", range.state_count, range.first_state);
+    ++piece;
+  }
+  if (piece != found.end()) fail_check("dataset has an extra piece at output state {}", piece->first_state);
+}
+
+}  // namespace
+
+OutputPieces locate_output_pieces(const Context& context) {
+  const Quotient& quotient = context.task.quotient;
+  const OutputLayout& layout = context.layout;
+  std::vector<const Dataset*> datasets{&quotient.output.rows, &quotient.lineage};
+  if (!quotient.rules.empty()) datasets.push_back(&quotient.records);
+  // The last owner rejects a piece beyond the last state.
+  auto found = distribute_pieces(context.shard, datasets, [&](std::size_t /*dataset*/, StateNumber state) {
+    return layout.locate_state(std::min(state, layout.get_shape().state_count - 1)).rank;
+  });
+  for (const std::vector<PieceLocation>& pieces : found) require_output_coverage(layout, pieces);
+  found.resize(3);
+  return {std::move(found[0]), std::move(found[1]), std::move(found[2])};
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -1,0 +1,159 @@
+#include "verify/kernels/row_walk.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "verify/kernels/row_walk.cpp"
+#include <hwy/foreach_target.h>
+
+#include "verify/kernels/lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
+
+/// Each level has at most half the rows of the one before.
+constexpr std::size_t kLevelCount = std::numeric_limits<std::uint16_t>::digits + 1;
+/// A window and its copies stay in the first-level cache.
+constexpr std::size_t kWindowValueCount = 2048;
+
+/// Expands rows, with `patch_values` in place of their patch targets. A local instance stays in registers.
+template <typename Value>
+class RowExpander {
+ public:
+  RowExpander(const PackedRows& rows, const Value* patch_values)
+      : symbol_count_(rows.symbol_count),
+        offsets_(rows.patch_offsets.data()),
+        symbols_(rows.patch_symbols.data()),
+        sets_(rows.symbol_sets.data()),
+        patch_values_(patch_values) {}
+
+  /// `reference` is the expanded reference of `row`, or any row if it has none. Accesses up to kRowPadding
+  /// elements after both.
+  HWY_INLINE void expand_row(std::size_t row, const Value* reference, Value* values) const {
+    std::size_t patch = offsets_[row];
+    const std::size_t end_patch = offsets_[row + 1];
+    if (end_patch - patch == symbol_count_) return copy_row(patch_values_ + patch, values);
+    for (std::size_t symbol = 0; symbol < symbol_count_; symbol += simd::Lanes(kTag))
+      simd::StoreU(simd::LoadU(kTag, reference + symbol), kTag, values + symbol);
+    for (; patch < end_patch; ++patch) {
+      if (const std::size_t symbol = symbols_[patch]; symbol >= symbol_count_) {
+        const SymbolSet set = sets_[symbol - symbol_count_];
+        assign_lanes(set.mask, symbol_count_ - set.first_symbol, patch_values_[patch],
+                     values + set.first_symbol);
+      } else {
+        values[symbol] = patch_values_[patch];
+      }
+    }
+  }
+
+  HWY_INLINE void copy_row(const Value* source, Value* values) const {
+    std::copy_n(source, symbol_count_, values);
+  }
+
+ private:
+  static constexpr auto kTag = kValueTag<Value>;
+
+  std::size_t symbol_count_;
+  const std::uint32_t* offsets_;
+  const std::uint16_t* symbols_;
+  const SymbolSet* sets_;
+  const Value* patch_values_;
+};
+
+template <typename Value>
+HWY_INLINE void expand_windows(const RowWalk& walk, const Value* patch_values, WindowVisitor<Value> visit) {
+  const PackedRows& rows = walk.get_rows();
+  const RowExpander expander(rows, patch_values);
+  const std::size_t row_size = 1 + rows.symbol_count;
+  const std::size_t window_size = std::min(kWindowValueCount / row_size + 1, rows.get_row_count());
+  Buffer<Value> table(window_size * row_size + kRowPadding, 0);
+  Buffer<Value> kept_rows(kLevelCount * row_size + kRowPadding, 0);
+  std::array<const Value*, kLevelCount> stack{kept_rows.data()};
+  const RowWalk::Levels* levels = walk.get_levels().data();
+  for (std::span<const std::uint16_t> order = walk.get_order(); !order.empty();) {
+    const std::span<const std::uint16_t> window = order.first(std::min(window_size, order.size()));
+    order = order.subspan(window.size());
+    Value* values = table.data();
+    for (const std::size_t row : window) {
+      *values++ = rows.labels[row];
+      expander.expand_row(row, stack[levels->reference], values);
+      stack[levels++->row] = values;
+      values += rows.symbol_count;
+    }
+    visit({window, {table.data(), values}, rows.symbol_count});
+    for (std::size_t level = 0; level <= levels[-1].row; ++level) {
+      Value* kept_row = &kept_rows[level * row_size];
+      if (stack[level] != kept_row) expander.copy_row(std::exchange(stack[level], kept_row), kept_row);
+    }
+  }
+}
+
+HWY_FLATTEN void expand_words(const RowWalk& walk, const std::uint32_t* patch_values,
+                              WindowVisitor<std::uint32_t> visit) {
+  expand_windows(walk, patch_values, visit);
+}
+
+HWY_FLATTEN void expand_ids(const RowWalk& walk, const StateId* patch_values, WindowVisitor<StateId> visit) {
+  expand_windows(walk, patch_values, visit);
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+
+HWY_EXPORT(expand_words);
+HWY_EXPORT(expand_ids);
+
+RowWalk::RowWalk(const PackedRows& rows)
+    : rows_(rows), order_(rows.get_row_count()), levels_(rows.get_row_count()) {
+  struct Subtree {
+    std::uint32_t size = 1;
+    std::uint32_t largest_child = 0;  ///< Its size above its row.
+    std::uint32_t first_position = 0;
+    std::uint32_t end_position = 0;  ///< Of the children so far, but the largest.
+  };
+  constexpr unsigned kRowBits = std::numeric_limits<std::uint16_t>::digits;
+  const std::uint32_t row_count = narrow_cast(rows.get_row_count());
+  const std::uint16_t* references = rows.references.data();
+  Buffer<Subtree> subtrees(row_count, {});
+  for (std::uint32_t row = row_count; row-- > 0;) {
+    if (references[row] == row) continue;
+    Subtree& parent = subtrees[references[row]];
+    parent.size += subtrees[row].size;
+    parent.largest_child = std::max(parent.largest_child, subtrees[row].size << kRowBits | row);
+  }
+  std::uint32_t root_end = 0;
+  for (std::uint32_t row = 0; row < row_count; ++row) {
+    Subtree& subtree = subtrees[row];
+    std::uint32_t position = root_end;
+    Levels levels{};
+    if (references[row] == row) {
+      root_end += subtree.size;
+    } else {
+      Subtree& parent = subtrees[references[row]];
+      // Products replace an unpredictable branch.
+      const auto is_smaller = static_cast<std::uint32_t>(parent.largest_child % (1U << kRowBits) != row);
+      position = parent.first_position + parent.size - subtree.size;
+      position += is_smaller * (parent.end_position - position);
+      parent.end_position += is_smaller * subtree.size;
+      levels.reference = levels_[parent.first_position].row;
+      levels.row = levels.reference + is_smaller;
+    }
+    subtree.first_position = position;
+    subtree.end_position = position + 1;
+    order_[position] = row;
+    levels_[position] = levels;
+  }
+}
+
+void RowWalk::visit_states(std::span<const StateId> patch_states, WindowVisitor<StateId> visit) const {
+  HWY_DYNAMIC_DISPATCH(expand_ids)(*this, patch_states.data(), visit);
+}
+
+void RowWalk::visit_indexes(std::span<const std::uint32_t> patch_indexes,
+                            WindowVisitor<std::uint32_t> visit) const {
+  HWY_DYNAMIC_DISPATCH(expand_words)(*this, patch_indexes.data(), visit);
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
+#endif

@@ -1,0 +1,182 @@
+#include <gmock/gmock.h>
+#include <hwy/targets.h>
+
+#include <set>
+
+#include "base/memory_store.h"
+#include "collective/in_process.h"
+#include "tests/support/temporary_directory.h"
+#include "tests/verify/naive_proof.h"
+#include "verify/kernels/distinct_keys.h"
+#include "verify/kernels/row_walk.h"
+#include "verify/kernels/target_blocks.h"
+
+namespace dfamin::verify {
+namespace {
+
+/// Returns a tree with long paths, whose births are multiples of `step`.
+AncestorForest generate_tree(std::mt19937& random, StateId state_count, std::uint32_t step) {
+  AncestorForest forest{.nodes = {{0, kRootBirth, 0, 0}}};
+  for (StateId state = 1; state < state_count; ++state) {
+    const std::uint32_t parent = state - 1 - random() % std::min<StateId>(state, 8);
+    const Birth birth = forest.nodes[parent].birth + step * (1 + random() % 2);
+    forest.nodes.push_back({state * 0x9E3779B1, birth, parent, 0});
+  }
+  return forest;
+}
+
+/// Calls `test` once for each instruction set.
+void run_on_instruction_sets(const auto& test) {
+  for (const std::int64_t instruction_set : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(instruction_set);
+    test();
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(RowWalkTest, VisitsEachRowOnceWithItsTargets) {
+  run_on_instruction_sets([] {
+    std::mt19937 random(1);
+    for (int iteration = 0; iteration < 40; ++iteration) {
+      const DenseRows dense = generate_automaton(random, iteration % 4 == 0 ? 4000 : 100).rows;
+      PackedRows rows;
+      pack_rows(dense, rows);
+      std::vector<int> visit_counts(rows.get_row_count());
+      RowWalk(rows).visit_states(rows.patch_targets, [&](const RowWindow<StateId>& window) {
+        for (std::size_t index = 0; index < window.rows.size(); ++index) {
+          const std::size_t row = window.rows[index];
+          ++visit_counts.at(row);
+          ASSERT_EQ(window.get_label(index), dense.labels[row]);
+          ASSERT_TRUE(
+              std::equal(dense.get_row(row).begin(), dense.get_row(row).end(), window.get_targets(index)));
+        }
+      });
+      ASSERT_THAT(visit_counts, testing::Each(1));
+    }
+  });
+}
+
+// A complete binary tree of references needs the most levels. Each row patches the symbol of its depth.
+TEST(RowWalkTest, ExpandsTheDeepestStackOfTheLargestPiece) {
+  constexpr std::uint32_t kSymbolCount = 16;
+  constexpr std::uint32_t kRowCount = UINT16_MAX;
+  PackedRows rows{.symbol_count = kSymbolCount,
+                  .labels = Buffer<Label>(kRowCount, 0),
+                  .references = {0},
+                  .patch_offsets = {0, 1},
+                  .patch_targets = {0},
+                  .patch_symbols = {kSymbolCount},
+                  .symbol_sets = {{(1U << kSymbolCount) - 1, 0}}};
+  for (std::uint32_t row = 1; row < kRowCount; ++row) {
+    rows.references.push_back((row - 1) / 2);
+    rows.patch_offsets.push_back(row + 1);
+    rows.patch_targets.push_back(row);
+    rows.patch_symbols.push_back(get_bit_width(row + 1) - 1);
+  }
+  std::size_t row_count = 0;
+  RowWalk(rows).visit_states(rows.patch_targets, [&](const RowWindow<StateId>& window) {
+    for (std::size_t index = 0; index < window.rows.size(); ++index, ++row_count) {
+      std::vector<StateId> expected(kSymbolCount);
+      for (std::uint32_t row = window.rows[index]; row != 0; row = rows.references[row])
+        expected[rows.patch_symbols[row]] = row;
+      ASSERT_TRUE(std::equal(expected.begin(), expected.end(), window.get_targets(index)));
+    }
+  });
+  EXPECT_EQ(row_count, kRowCount);
+}
+
+TEST(LinearHasherTest, DependsOnEachWordAndOnNoPadding) {
+  for (const std::uint32_t symbol_count : {1, 7, 16, 20, 64, 70}) {
+    const MultisetHasher multiset(ByteReader(draw_multiset_key(symbol_count)), symbol_count);
+    const LinearHasher& hasher = multiset.get_linear_hasher();
+    std::set<std::array<std::uint64_t, LinearHash::kSumCount>> hashes{LinearHash{}.sums,
+                                                                      hasher.hash_label(1).sums};
+    run_on_instruction_sets([&] {
+      for (std::uint32_t symbol = 0; symbol < symbol_count + kRowPadding; ++symbol) {
+        std::vector<StateId> targets(symbol_count + kRowPadding);
+        targets[symbol] = 1;
+        hashes.insert(hasher.hash_targets(targets.data()).sums);
+      }
+    });
+    for (std::uint32_t word = 0; word < 2 * kMaxLaneCount; ++word) {
+      std::array<std::uint64_t, kMaxLaneCount> values{};
+      values[word / 2] = std::uint64_t{1} << word % 2 * 32;
+      hashes.insert(hasher.hash_result(values).sums);
+    }
+    EXPECT_EQ(hashes.size(), 2 + symbol_count + 2 * kMaxLaneCount);
+  }
+}
+
+TEST(BlockHasherTest, HashesTheBlocksOfBothRoundsInAnyOrder) {
+  run_on_instruction_sets([] {
+    std::mt19937 random(1);
+    for (int iteration = 0; iteration < 60; ++iteration) {
+      const DenseRows rows = generate_automaton(random, 150).rows;
+      // Later rounds share their caches.
+      const std::uint32_t step = iteration % 2 == 0 ? 1 : 7;
+      const AncestorForest forest = generate_tree(random, rows.get_row_count(), step);
+      const MultisetHasher multiset(ByteReader(draw_multiset_key(rows.symbol_count)), rows.symbol_count);
+      BlockHasher hasher(forest, multiset.get_linear_hasher(), rows.symbol_count);
+      for (std::size_t index = 0; index < 8 * rows.get_row_count(); ++index) {
+        const std::span<const StateId> row = rows.get_row(index / 8);
+        const auto hash_blocks = [&](Birth birth) {
+          std::vector<StateId> blocks;
+          for (const StateId target : row)
+            blocks.push_back(forest.find_ancestor(&forest.nodes[target], birth)->block);
+          return multiset.get_linear_hasher().hash_targets(blocks.data());
+        };
+        std::vector<NodeHandle> targets(row.begin(), row.end());
+        targets.resize(row.size() + kRowPadding, random());
+        const std::uint32_t round = 1 + random() % (30 * step);
+        const BlockHashes hashes = hasher.hash_blocks(targets.data(), round);
+        ASSERT_EQ(hashes.earlier, hash_blocks(get_birth(round) - 2));
+        ASSERT_EQ(hashes.later, hash_blocks(get_birth(round) - 1));
+      }
+    }
+  });
+}
+
+TEST(DistinctKeysTest, ComparesWholeKeysIfFingerprintsCollide) {
+  MemoryStore store(/*is_remote=*/true);
+  const Placement placement({1, 1, 0}, 3);
+  run_in_process(3, [&](Communicator& communicator) {
+    const Shard shard(communicator, store, placement);
+    for (const bool is_repeated : {false, true}) {
+      std::vector<SegmentRef> segments;
+      DistinctKeys keys(shard, segments, SIZE_MAX);
+      keys.add_key({.lo = 7, .hi = shard.rank});
+      if (is_repeated && shard.rank == 2) keys.add_key({.lo = 7, .hi = 1});
+      EXPECT_EQ(is_true_on_any_rank(communicator, keys.has_duplicate(/*total_count=*/3000)), is_repeated);
+    }
+  });
+}
+
+TEST(DistinctKeysTest, FindsOneRepetitionAmongRandomKeysInMemoryOrInScratchFiles) {
+  constexpr std::size_t kKeyCount = 6000;
+  const Placement placement({1 << 15, 1, 0}, 3);
+  const TemporaryDirectory directory;
+  std::atomic<int> file_count = 0;
+  ScratchSpace space(directory.get_path(), {.report_new_file = [&](auto, const auto&) { ++file_count; }});
+  for (const bool is_remote : {false, true}) {
+    MemoryStore store(is_remote);
+    run_in_process(3, [&](Communicator& communicator) {
+      Shard shard(communicator, store, placement, {.shares_memory = !is_remote});
+      shard.memory.scratch_space = &space;
+      for (std::uint64_t trial = 0; trial < 48; ++trial) {
+        std::mt19937_64 random(shard.rank);
+        std::vector<SegmentRef> segments;
+        DistinctKeys keys(shard, segments, /*max_memory_bytes=*/trial / 2 % 4 * kKeyCount * 8);
+        const DistinctKeys::Key repeated{.lo = mix_bits(~trial), .hi = mix_bits(trial)};
+        if (shard.rank == 0) keys.add_key(repeated);
+        for (std::size_t index = 0; index < kKeyCount; ++index) keys.add_key({random(), random()});
+        if (trial % 2 == 1 && shard.rank == trial % 3) keys.add_key(repeated);
+        EXPECT_EQ(is_true_on_any_rank(communicator, keys.has_duplicate(3 * kKeyCount, 1 + trial % 5)),
+                  trial % 2 == 1);
+      }
+    });
+  }
+  EXPECT_GT(file_count, 0);
+}
+
+}  // namespace
+}  // namespace dfamin::verify

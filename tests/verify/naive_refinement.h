@@ -1,0 +1,17 @@
+// Builds certificates in memory, with exact signatures and without the engine.
+#pragma once
+
+#include "tests/verify/naive_proof.h"
+
+namespace dfamin {
+
+/// Sets the lineage and the records of `proof`, and the missing lanes of its rules, by refining its output
+/// with random parameters. With `has_faults`, some states get the values of others, and each state that is
+/// never split off becomes a child in the last round, so the lineage is a tree even if the output is not
+/// minimal.
+void refine_output(Proof& proof, std::mt19937& random, bool has_faults = false);
+
+/// Modulo kPathHashModulus.
+std::uint64_t raise_to_power(std::uint64_t base, std::uint64_t exponent);
+
+}  // namespace dfamin
