@@ -35,11 +35,9 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <vector>
 
 #include "automaton/dataset.h"
-#include "automaton/trace.h"
 
 namespace dfamin {
 
@@ -89,37 +87,6 @@ struct CertificateRecord {
   std::uint64_t value = 0;
 };
 
-/// The part of one state in the jump of round r.
-///
-/// The *parameters* of a state are `parameter`, `source_tag` and, if the state is fixed, `value`. They must
-/// be equal among all states with the same block_{r-1}. The `value` of any other state, an *active* one, must
-/// solve the equation of the jump's rule:
-///
-///  - kDistance: a value is a length in its high half and a tag in its low half. It is the greatest of 0; of
-///    the length `parameter` with the tag `source_tag`, unless that tag is 0; and of the values of the
-///    targets whose length exceeds `parameter`, each with its length reduced by 1.
-///  - kPathHash: the value is `parameter` + kPathHashMultiplier * (the value of the target on the jump's
-///    `symbol`), modulo kPathHashModulus.
-///
-/// Each equation has one solution, in which equivalent states have equal values.
-struct JumpRecord {
-  static constexpr std::uint32_t kFixed = std::numeric_limits<std::uint32_t>::max();
-
-  std::uint32_t parameter = kFixed;
-  std::uint32_t source_tag = 0;
-  std::uint64_t value = 0;
-
-  bool is_active() const { return parameter != kFixed; }
-};
-
-struct JumpCertificate {
-  std::uint32_t round = 0;  ///< At least 1. A round has at most one jump.
-  JumpRule rule = JumpRule::kDistance;
-  std::uint32_t symbol = 0;  ///< Of kPathHash.
-  /// A JumpRecord per *input* state. An output state has the record of its smallest member.
-  Dataset records;
-};
-
 /// The result of a refinement, with its proof. Columns are encoded by encode_records.
 ///
 /// `output.rows`, `lineage` and `records` have exactly one piece for each input chunk that contains the
@@ -134,8 +101,6 @@ struct Quotient {
   Dataset search_depths;
   std::vector<RoundRule> rules;  ///< By strictly ascending round. Any other round has result_t = 0.
   Dataset records;               ///< See automaton/record_piece.h. Empty if `rules` is.
-  std::vector<JumpCertificate> jumps;
-  TraceCertificate traces;  ///< Round 0 splits by them too.
 };
 
 }  // namespace dfamin

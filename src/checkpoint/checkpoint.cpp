@@ -44,15 +44,6 @@ void visit_rule(auto& rule, auto visit) {
   visit(rule.lanes);
 }
 
-void visit_jumps(auto& jumps, auto visit) {
-  for (auto& jump : jumps) {
-    visit(jump.round);
-    visit(jump.rule);
-    visit(jump.symbol);
-    visit(jump.records);
-  }
-}
-
 template <typename Field>
 void write_field(ByteWriter& writer, const Field& field, IdWidth width) {
   if constexpr (std::is_same_v<Field, Shape>) {
@@ -102,7 +93,6 @@ std::vector<SegmentRef> list_dataset_segments(const Checkpoint& checkpoint) {
     }
   };
   visit_fields(checkpoint, add_field);
-  visit_jumps(checkpoint.quotient.jumps, add_field);
   return segments;
 }
 
@@ -123,7 +113,6 @@ Checkpoint remove_segments(Checkpoint checkpoint) {
     if constexpr (std::is_same_v<Field, Dataset>) field.clear();
   };
   visit_fields(checkpoint, clear_dataset);
-  visit_jumps(checkpoint.quotient.jumps, clear_dataset);
   checkpoint.log.clear();
   checkpoint.log_indexes.clear();
   return checkpoint;
@@ -133,10 +122,7 @@ Bytes encode_checkpoint(const Checkpoint& checkpoint) {
   ByteWriter writer;
   writer.write_value(kCheckpointFormat.current);
   writer.write_value<std::uint32_t>(checkpoint.id_width == IdWidth::k32 ? 32 : 64);
-  const auto visit = [&](const auto& field) { write_field(writer, field, checkpoint.id_width); };
-  visit_fields(checkpoint, visit);
-  writer.write_value<std::uint64_t>(checkpoint.quotient.jumps.size());
-  visit_jumps(checkpoint.quotient.jumps, visit);
+  visit_fields(checkpoint, [&](const auto& field) { write_field(writer, field, checkpoint.id_width); });
   return writer.take_bytes();
 }
 
@@ -147,14 +133,8 @@ Checkpoint decode_checkpoint(ByteSpan encoded) {
   if (id_bits != 32 && id_bits != 64)
     throw CorruptDataError(fmt::format("checkpoint has id_bits {}, expected 32 or 64", id_bits));
   Checkpoint checkpoint{.id_width = id_bits == 32 ? IdWidth::k32 : IdWidth::k64};
-  const auto visit = [&](auto& field) { read_field(reader, field, checkpoint.id_width); };
-  visit_fields(checkpoint, visit);
-  const auto jump_count = reader.read_value<std::uint64_t>();
-  if (checkpoint.progress.phase > Phase::kDone || jump_count > reader.get_remaining().size()) {
-    throw CorruptDataError("checkpoint has an invalid phase or jump_count");
-  }
-  checkpoint.quotient.jumps.resize(jump_count);
-  visit_jumps(checkpoint.quotient.jumps, visit);
+  visit_fields(checkpoint, [&](auto& field) { read_field(reader, field, checkpoint.id_width); });
+  if (checkpoint.progress.phase > Phase::kDone) throw CorruptDataError("checkpoint has an invalid phase");
   return checkpoint;
 }
 

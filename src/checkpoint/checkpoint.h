@@ -35,6 +35,14 @@ struct DepthSchedule {
 /// The pointer jumpings that save their progress.
 enum class LinkKind : std::uint32_t { kNone, kExactDepths, kPathHashes };
 
+/// A jump of which only the round remains.
+struct FinishedJump {
+  std::uint32_t round = 0;  ///< 0 if there is none.
+  JumpRule rule = JumpRule::kDistance;
+  std::uint32_t symbol = 0;  ///< Of kPathHash.
+  Dataset records;           ///< The JumpRecord of each state.
+};
+
 /// What the jumps have computed beyond their certificates. It saves time, and changes no block number.
 struct JumpProgress {
   Dataset depths;  ///< For each state, an upper bound on its distance from the start. May be empty.
@@ -45,9 +53,8 @@ struct JumpProgress {
   DepthSchedule depth_schedule;
   Dataset equation;  ///< The JumpRecord of each state before the solver of this round has run. May be empty.
   std::uint32_t equation_direction = 0;  ///< Its Direction.
-  JumpCertificate
-      finished_jump;  ///< The jump of this round, if only the round itself remains. Otherwise of round 0.
-  Dataset links;      ///< The link of each state in an unfinished pointer jumping of `link_kind`.
+  FinishedJump finished_jump;
+  Dataset links;  ///< The link of each state in an unfinished pointer jumping of `link_kind`.
   LinkKind link_kind = LinkKind::kNone;
   Dataset value_states;  ///< The ExpansionState of each state at `values`. If empty, all await an expansion.
 };

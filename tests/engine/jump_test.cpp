@@ -75,7 +75,7 @@ TEST(Jumps, ShortenRuleSetsInEveryNumbering) {
 TEST(Jumps, ResolveTheFibonacciCycleAtOnce) {
   const Checkpoint result =
       check_family({.family = "fibonacci", .state_count = 28'657, .symbol_count = 1, .reduction = 1});
-  EXPECT_EQ(result.quotient.jumps.size(), 1);
+  EXPECT_EQ(result.quotient.rules.size(), 1);
 }
 
 TEST(Jumps, ResolveChainsWithRandomBackEdges) {
@@ -120,7 +120,7 @@ void append_chains(StateId min_length, Automaton& automaton) {
 TEST(Jumps, ResolveChainsOfManyLengthsTogether) {
   Automaton chains = allocate_rows(0, 30);
   append_chains(200, chains);
-  EXPECT_EQ(check_short_job(chains, chains.shape.state_count).quotient.jumps.size(), 1);
+  EXPECT_EQ(check_short_job(chains, chains.shape.state_count).quotient.rules.size(), 1);
 }
 
 TEST(Jumps, AreNotAttemptedOnLayersWithRandomEdges) {
@@ -129,7 +129,7 @@ TEST(Jumps, AreNotAttemptedOnLayersWithRandomEdges) {
           ->generate_automaton(),
       2, 1);
   job.run_epoch(kEagerOptions);
-  EXPECT_TRUE(job.get_checkpoint().quotient.jumps.empty());
+  EXPECT_TRUE(job.get_checkpoint().quotient.rules.empty());
 }
 
 TEST(Jumps, AreNotDueForAFewHundredRounds) {
@@ -140,7 +140,7 @@ TEST(Jumps, AreNotDueForAFewHundredRounds) {
         1, 1);
     job.run_epoch({});
     EXPECT_GT(job.get_checkpoint().progress.round, kMaxRoundCount);
-    EXPECT_TRUE(job.get_checkpoint().quotient.jumps.empty()) << "reduction " << reduction;
+    EXPECT_TRUE(job.get_checkpoint().quotient.rules.empty()) << "reduction " << reduction;
   }
 }
 
@@ -155,8 +155,8 @@ TEST(Jumps, WaitTwiceAsLongAfterEachFailure) {
                    1, 1);
   job.run_epoch(kEagerOptions);
   const Checkpoint& result = job.get_checkpoint();
-  ASSERT_GE(result.quotient.jumps.size(), 3);
-  EXPECT_LE(result.quotient.jumps.size(),
+  ASSERT_GE(result.quotient.rules.size(), 3);
+  EXPECT_LE(result.quotient.rules.size(),
             2 + std::bit_width(result.progress.round / kEagerOptions.rounds_per_jump));
 }
 
@@ -234,7 +234,7 @@ TEST(Jumps, CommitEachStageAfterACrash) {
   std::set<std::string> stages;
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     SimulatedJob job(input, kRankCount, seed);
-    job.schedule_commit_crashes(expected.quotient.jumps.at(0).round);
+    job.schedule_commit_crashes(expected.quotient.rules.at(0).round);
     for (std::uint64_t crash_count = 0; !job.run_epoch(kEagerOptions, /*operation_limit=*/UINT64_MAX);) {
       JumpProgress& progress = job.get_checkpoint().jump_progress;
       stages.insert(get_stage_name(progress));
@@ -267,7 +267,7 @@ TEST(Jumps, ContinueEachPointerJumpingFromSavedLinks) {
     std::uint64_t resumed_count = 0;
     for (std::uint64_t seed = 0; seed < 8; ++seed) {
       SimulatedJob job(input, kRankCount, seed);
-      job.schedule_commit_crashes(expected.quotient.jumps.at(0).round);
+      job.schedule_commit_crashes(expected.quotient.rules.at(0).round);
       for (std::uint64_t crash_count = 0; !job.run_epoch(kEagerOptions, /*operation_limit=*/UINT64_MAX);) {
         ASSERT_LT(++crash_count, 1000);
         resumed_count += job.get_checkpoint().jump_progress.link_kind == kind;
@@ -289,7 +289,7 @@ TEST(Jumps, ResumedSolverRepeatsNoExpansion) {
   const Checkpoint& expected = undisturbed.get_checkpoint();
   for (std::uint64_t seed = 0; seed < 4; ++seed) {
     SimulatedJob job(input, kRankCount, seed);
-    job.schedule_commit_crashes(expected.quotient.jumps.at(0).round);
+    job.schedule_commit_crashes(expected.quotient.rules.at(0).round);
     RefineOptions options = kEagerOptions;
     std::uint64_t solver_epoch_count = 0;
     while (!job.run_epoch(options, /*operation_limit=*/UINT64_MAX)) {
@@ -310,7 +310,7 @@ TEST(Jumps, ResumedSearchSavesOnlyTheChangedDepths) {
   SimulatedJob undisturbed(input, 1, 1);
   undisturbed.run_epoch(kEagerOptions);
   SimulatedJob job(input, 2, 0);
-  job.schedule_commit_crashes(undisturbed.get_checkpoint().quotient.jumps.at(0).round);
+  job.schedule_commit_crashes(undisturbed.get_checkpoint().quotient.rules.at(0).round);
   const JumpProgress& progress = job.get_checkpoint().jump_progress;
   const auto run_until_step = [&](std::uint64_t step_count) {
     while (progress.depth_schedule.step_count < step_count)
@@ -347,13 +347,13 @@ TEST(Jumps, CrashRepeatsOnlyTheInterruptedJump) {
   SimulatedJob undisturbed(input, 1, 1);
   undisturbed.run_epoch(kEagerOptions);
   const Checkpoint& expected = undisturbed.get_checkpoint();
-  ASSERT_EQ(expected.quotient.jumps.size(), 1);
+  ASSERT_EQ(expected.quotient.rules.size(), 1);
 
   std::uint64_t interrupted_count = 0;
   for (std::uint64_t limit = 1;; limit += kLimitSpacing) {
     SimulatedJob job(input, kRankCount, limit);
     if (job.run_epoch(kEagerOptions, limit)) break;
-    if (job.get_checkpoint().progress.round != expected.quotient.jumps[0].round) continue;
+    if (job.get_checkpoint().progress.round != expected.quotient.rules[0].round) continue;
     ++interrupted_count;
     job.change_membership();
     ASSERT_TRUE(job.run_epoch(kEagerOptions));

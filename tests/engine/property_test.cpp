@@ -101,7 +101,7 @@ TEST(EngineProperty, CheckpointsOfTreeRoundsTakeOneOperation) {
 TEST(EngineProperty, MinimizesDeepAutomataWithForcedJumps) {
   std::array<std::uint64_t, 2> jump_counts{};
   const auto count_jumps = [&](const Automaton& input, RandomEngine& random) {
-    for (const JumpCertificate& jump : check_automaton(input, JumpMode::kForced, random).quotient.jumps) {
+    for (const RoundRule& jump : check_automaton(input, JumpMode::kForced, random).quotient.rules) {
       ++jump_counts.at(static_cast<std::size_t>(jump.rule));
     }
   };
@@ -175,8 +175,8 @@ TEST(EngineProperty, ResumesAutomaticJumpsWithTheSameNumbering) {
          !job.run_epoch({.jump_mode = JumpMode::kAutomatic}, limit + random() % limit); limit += limit / 4) {
       const Checkpoint& checkpoint = job.get_checkpoint();
       if (checkpoint.progress.phase == Phase::kRounds) {
-        resumed_before_jump_count += checkpoint.quotient.jumps.size() < expected.quotient.jumps.size();
-        resumed_after_jump_count += !checkpoint.quotient.jumps.empty();
+        resumed_before_jump_count += checkpoint.quotient.rules.size() < expected.quotient.rules.size();
+        resumed_after_jump_count += !checkpoint.quotient.rules.empty();
       }
       job.change_membership();
     }

@@ -18,7 +18,7 @@ void require_round_trip(const Checkpoint& checkpoint, SegmentStore& store, Slice
 void fuzz_input(ByteReader input) {
   Checkpoint original{.log = {{}}, .block_counts = {2, 5}};
   original.input.rows.resize(2);
-  original.quotient.jumps.push_back({.round = 1, .records = Dataset(1)});
+  original.quotient.rules.push_back({1, JumpRule::kPathHash, {{.symbol = 2, .next_lane = 0}}});
   MemoryStore store;
   SliceWriter writer(store, Retention::kScratch);
   SegmentRef segment = writer.write_slices(encode_checkpoint(original));

@@ -37,7 +37,7 @@ bool can_distances_help(const JumpScope& scope) {
 /// large new blocks. After a failure, the other rule comes first.
 bool prefers_path_hash(const JumpScope& scope) {
   const Checkpoint& checkpoint = scope.context.checkpoint;
-  const std::vector<JumpCertificate>& jumps = checkpoint.quotient.jumps;
+  const std::span<const RoundRule> jumps = get_jumps(checkpoint);
   if (!jumps.empty() && has_failed(scope.context, jumps.back()))
     return jumps.back().rule == JumpRule::kDistance;
   const std::uint64_t block_count = count_newest_blocks(checkpoint);
@@ -92,6 +92,25 @@ JumpColumns split_records(std::span<const JumpRecord> records) {
   return columns;
 }
 
+/// Adds the records of automaton/certificate.h. A fixed state is closed, so only its value matters.
+void record_jump(JumpRule rule, const JumpColumns& columns, const JumpRound& round) {
+  const JumpColumns::SourceTag* source = columns.source_tags.begin();
+  for (LocalIndex index{}; index < columns.values.size(); ++index) {
+    const BlockId block = round.partition.get_state_block(index).block;
+    const std::uint32_t parameter = columns.parameters[index];
+    const bool has_tag = source != columns.source_tags.end() && source->index == index;
+    const std::uint64_t source_value = has_tag ? pack_pair(parameter, source++->tag) : 0;
+    if (block == kNoBlock) continue;
+    if (parameter != JumpRecord::kFixed) {
+      round.recorder.add_record(rule == JumpRule::kDistance ? RecordKind::kFloor : RecordKind::kAddend, block,
+                                parameter);
+      round.recorder.add_record(RecordKind::kSource, block, source_value);
+    }
+    if (!has_tag || columns.values[index] != source_value)
+      round.recorder.stage_value(index, columns.values[index]);
+  }
+}
+
 /// Collective. Like make_distance_equation, but a jump that was interrupted before saves the result.
 DistanceEquation load_or_make_equation(const JumpScope& scope, std::span<const SearchDepth> depths,
                                        bool reverses_direction) {
@@ -138,7 +157,7 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
     build_edge_entries(context_.shard, context_.input, round.indexes, bytes_per_state);
   };
   std::optional<Jump> jump;
-  if (const JumpCertificate& finished = checkpoint.jump_progress.finished_jump; finished.round == number) {
+  if (const FinishedJump& finished = checkpoint.jump_progress.finished_jump; finished.round == number) {
     jump = Jump{finished.rule, finished.symbol,
                 split_records(read_column<JumpRecord>(context_.shard, finished.records))};
   } else if (is_forced()) {
@@ -192,10 +211,9 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope&
   }
   if (exceeds_jump_length(shard, exact_depths_->depths)) return std::nullopt;
   scope.shard.report_step({"jump"});
-  const auto failure_count =
-      std::ranges::count_if(context_.checkpoint.quotient.jumps, [&](const JumpCertificate& jump) {
-        return jump.rule == JumpRule::kDistance && has_failed(context_, jump);
-      });
+  const auto failure_count = std::ranges::count_if(
+      get_jumps(context_.checkpoint),
+      [&](const RoundRule& jump) { return jump.rule == JumpRule::kDistance && has_failed(context_, jump); });
   return Jump{.rule = JumpRule::kDistance,
               .columns = solve_distances(
                   scope, *exact_depths_,
@@ -214,24 +232,32 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope
   return Jump{JumpRule::kPathHash, *symbol, compute_path_hashes(scope, std::move(block_sizes), *symbol)};
 }
 
+void JumpPlanner::save_jump(const Jump& jump) const {
+  JumpProgress& progress = context_.checkpoint.jump_progress;
+  context_.sink.begin_save();
+  DatasetWriter writer(context_.shard.store, Retention::kSave);
+  append_records(context_.shard, jump.columns, writer);
+  progress.finished_jump = {context_.checkpoint.progress.round, jump.rule, jump.symbol};
+  collect_segments(context_.shard, writer, progress.finished_jump.records);
+  progress.equation.clear();
+  context_.commit_checkpoint();
+}
+
 void JumpPlanner::apply_jump(const Jump& jump, const JumpRound& round) const {
-  const Shard& shard = context_.shard;
+  FinishedJump& finished = context_.checkpoint.jump_progress.finished_jump;
+  // A crash must repeat only the round.
+  if (context_.shard.profile.is_resumable && finished.round == 0) save_jump(jump);
+  finished = {};
+
   const JumpColumns& columns = jump.columns;
-  DatasetWriter writer(shard.store, Retention::kScratch);
-  JumpCertificate& certificate = context_.checkpoint.jump_progress.finished_jump;
-  const bool is_stored = certificate.round != 0;
-  if (!is_stored) append_records(shard, columns, writer);
   for (LocalIndex index{}; index < columns.values.size(); ++index) {
     if (columns.parameters[index] != JumpRecord::kFixed && columns.values[index] != 0)
       round.fingerprints.add_value(round.partition.get_local_position(index), columns.values[index]);
   }
-  if (!is_stored) {
-    certificate = {context_.checkpoint.progress.round, jump.rule, jump.symbol};
-    collect_segments(shard, writer, certificate.records);
-    context_.checkpoint.jump_progress.equation.clear();
-    if (shard.profile.is_resumable) context_.commit_checkpoint();
-  }
-  context_.checkpoint.quotient.jumps.push_back(std::exchange(certificate, {}));
+  std::vector<PathLane> lanes;
+  if (jump.rule == JumpRule::kPathHash) lanes.push_back({.symbol = jump.symbol, .next_lane = 0});
+  round.recorder.start_round(jump.rule, std::move(lanes));
+  record_jump(jump.rule, columns, round);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "refine/certificate/certificate_recorder.h"
 #include "refine/jumps/jump_columns.h"
 #include "refine/jumps/jump_scope.h"
 #include "refine/jumps/state_depths.h"
@@ -15,6 +16,7 @@ struct JumpRound {
   Fingerprints& fingerprints;
   std::span<EdgeIndex> indexes;
   const Subscriptions& subscriptions;
+  CertificateRecorder& recorder;
 };
 
 /// Makes the jumps of one epoch, when jump_schedule.h calls for them.
@@ -26,7 +28,7 @@ class JumpPlanner {
   /// Whether to call consider_jump in the current round. Equal on all ranks.
   bool is_check_due() const { return context_.checkpoint.progress.round >= get_next_check_round(); }
 
-  /// Collective. If a jump is due, adds its values to the fingerprints and its certificate to the checkpoint.
+  /// Collective. If a jump is due, adds its values to the fingerprints and its records to the recorder.
   void consider_jump(const JumpRound& round, RoundLog& log);
 
  private:
@@ -47,6 +49,7 @@ class JumpPlanner {
   std::optional<Jump> try_distance_jump(const JumpScope& scope, BeginJump begin_jump);
   std::optional<Jump> try_path_hash_jump(const JumpScope& scope, BeginJump begin_jump) const;
   std::optional<Jump> try_both_rules(const JumpScope& scope, BeginJump begin_jump);
+  void save_jump(const Jump& jump) const;
   void apply_jump(const Jump& jump, const JumpRound& round) const;
 
   const RefineContext& context_;

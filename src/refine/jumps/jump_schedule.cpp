@@ -16,13 +16,13 @@ std::uint64_t get_price(const RefineOptions& options) { return options.rounds_pe
 
 /// Returns the number of plain rounds that would have made the blocks of a finished `jump`, at the rate
 /// before it.
-std::uint64_t get_gain(const Checkpoint& checkpoint, const JumpCertificate& jump) {
+std::uint64_t get_gain(const Checkpoint& checkpoint, const RoundRule& jump) {
   return count_new_blocks(checkpoint, jump.round) / count_new_blocks(checkpoint, jump.round - 1);
 }
 
 /// Returns the number of rounds since the last jump.
 std::uint32_t count_plain_rounds(const Checkpoint& checkpoint) {
-  const std::vector<JumpCertificate>& jumps = checkpoint.quotient.jumps;
+  const std::span<const RoundRule> jumps = get_jumps(checkpoint);
   return jumps.empty() ? checkpoint.progress.round : checkpoint.progress.round - jumps.back().round;
 }
 
@@ -43,6 +43,12 @@ bool is_far_from_end(const JumpScope& scope, std::uint64_t round_count) {
 
 }  // namespace
 
+std::span<const RoundRule> get_jumps(const Checkpoint& checkpoint) {
+  const std::vector<RoundRule>& rules = checkpoint.quotient.rules;
+  return {std::ranges::lower_bound(rules, checkpoint.sweep_schedule.first_index_round, {}, &RoundRule::round),
+          rules.end()};
+}
+
 std::uint32_t get_check_interval(const Checkpoint& checkpoint) {
   return std::max(kMinCheckInterval, count_plain_rounds(checkpoint) / 4);
 }
@@ -51,17 +57,17 @@ std::uint64_t count_new_blocks(const Checkpoint& checkpoint, std::uint32_t round
   return checkpoint.block_counts[round] - checkpoint.get_first_block(round);
 }
 
-bool has_failed(const RefineContext& context, const JumpCertificate& jump) {
+bool has_failed(const RefineContext& context, const RoundRule& jump) {
   return get_gain(context.checkpoint, jump) < get_price(context.options);
 }
 
 bool is_jump_due(const JumpScope& scope) {
   const RefineContext& context = scope.context;
   const Checkpoint& checkpoint = context.checkpoint;
-  const std::vector<JumpCertificate>& jumps = checkpoint.quotient.jumps;
+  const std::span<const RoundRule> jumps = get_jumps(checkpoint);
   const std::uint64_t plain_count = count_plain_rounds(checkpoint);
   std::uint64_t required_count = context.options.rounds_per_jump;
-  for (const JumpCertificate& jump : jumps) required_count *= has_failed(context, jump) ? 2 : 1;
+  for (const RoundRule& jump : jumps) required_count *= has_failed(context, jump) ? 2 : 1;
   if (plain_count >= required_count) return true;
 
   // A jump that is expected to gain k times its price waits for a k-th of the rounds.

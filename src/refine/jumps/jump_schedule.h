@@ -13,6 +13,9 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 inline constexpr std::uint32_t kFirstCheckRound = 16;
 
+/// Returns the rules of the finished jumps, which follow those of the sweep rounds.
+std::span<const RoundRule> get_jumps(const Checkpoint& checkpoint);
+
 /// Returns the number of rounds from the current check to the next.
 std::uint32_t get_check_interval(const Checkpoint& checkpoint);
 
@@ -20,7 +23,7 @@ std::uint32_t get_check_interval(const Checkpoint& checkpoint);
 std::uint64_t count_new_blocks(const Checkpoint& checkpoint, std::uint32_t round);
 
 /// Whether a finished `jump` made fewer blocks than plain rounds would have made for its price.
-bool has_failed(const RefineContext& context, const JumpCertificate& jump);
+bool has_failed(const RefineContext& context, const RoundRule& jump);
 
 /// Collective. Whether the current round is worth a jump of any kind.
 bool is_jump_due(const JumpScope& scope);

@@ -1,5 +1,6 @@
 #include "refine/jumps/skip_pointers.h"
 
+#include "refine/jumps/jump_columns.h"
 #include "refine/search/batches.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {

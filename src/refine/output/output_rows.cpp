@@ -103,10 +103,6 @@ std::vector<PieceTask> make_tasks(const RefineContext& context, std::span<const 
   return tasks;
 }
 
-std::uint32_t count_verification_sweeps(const Quotient& quotient) {
-  return narrow_cast(2 + (quotient.traces.pass_count == 0 ? 0 : 1) + quotient.jumps.size());
-}
-
 void write_range(const RefineContext& context, std::vector<PieceTask> tasks, BatchWriter write_batch) {
   const Shard& shard = context.shard;
   const auto decode_piece = [&](const PieceTask&, std::size_t, ByteSpan encoded, PackedRows& rows) {
@@ -116,7 +112,7 @@ void write_range(const RefineContext& context, std::vector<PieceTask> tasks, Bat
   const auto process_batch = [&](std::span<const PieceTask> batch) {
     position = std::max(position, batch[0].first_state);
     shard.report_step({"writing rows", position, shard.shape.state_count,
-                       count_verification_sweeps(context.checkpoint.quotient)});
+                       /*later_sweep_count=*/1});
     write_batch(batch);
   };
   TaskProcessor processor{decode_piece, process_batch, context.options.batch_record_count};

@@ -84,8 +84,8 @@ class IndexRounds {
     }
     propagator_.deliver_messages(std::move(last_round_.pending), plan);
     if (jump_planner_.is_check_due())
-      jump_planner_.consider_jump({partition_, fingerprints_, indexes_, propagator_.index_edges()},
-                                  rounds_.log);
+      jump_planner_.consider_jump(
+          {partition_, fingerprints_, indexes_, propagator_.index_edges(), rounds_.recorder}, rounds_.log);
     limit_held_keys();
     fingerprints_.drain_states([&](std::span<const StateFingerprint> states) {
       if (states.empty()) return;
