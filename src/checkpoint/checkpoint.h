@@ -62,14 +62,11 @@ struct JumpProgress {
 /// When the sweep rounds run closures and path hashes, and when they end. A function of the input alone.
 struct SweepSchedule {
   std::uint32_t next_path_hash_round = 0;
-  std::uint32_t path_hash_interval = 0;
-  std::uint32_t path_hash_count = 0;
-  std::uint32_t closure_pause_end = 0;
-  std::uint32_t last_closure_round = 0;
+  std::uint32_t failed_hash_count = 0;  ///< The path hashes since the last one that gained.
+  std::uint32_t closure_pause_end = 0;  ///< A round.
   std::uint32_t first_index_round = 0;
-  std::uint64_t value_count = 0;
-  std::uint64_t change_count = 0;
-  std::uint64_t last_change_count = 0;
+  std::uint64_t value_count = 0;   ///< The values that all closures have raised.
+  std::uint64_t change_count = 0;  ///< The states that all sweep rounds have renumbered.
 };
 
 /// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.

@@ -1,129 +1,129 @@
 #include "refine/paths/path_hash.h"
 
 #include "refine/paths/follow_paths.h"
-#include "refine/paths/hash_link.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
-namespace {
 
-/// Few states are targets on one symbol, so only those get a link.
-class PathHash {
- public:
-  PathHash(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
-           std::span<const PathLane> lanes)
-      : shard_(shard), graph_(graph), states_(states), lanes_(lanes) {}
-
-  TargetRequests request_targets() {
-    TargetRequests requests(shard_.rank_count);
-    const Slot slot_count = graph_.get_slot_count();
-    for (const PathLane& lane : lanes_) {
-      Bitmap is_target(slot_count);
-      for_each_active_target(lane, [&](LocalIndex, Slot target) { is_target.set_bit(target); });
-      const std::size_t first_request = requests.owners.size();
-      if (slot_count != 0) {
-        is_target.for_each_set_bit(0, slot_count, [&](std::size_t slot) {
-          const StateId state = graph_.get_ghosts().get_state(narrow_cast(slot));
-          requests.add_request(shard_.placement.locate_state(state), lane.next_lane);
-        });
-      }
-      lane_requests_.push_back({first_request, RankedBitmap(std::move(is_target), slot_count)});
+/// Calls `visit(index, target)` for each state without kIsAlone.
+void PathHash::for_each_active_target(const PathLane& lane, auto visit) const {
+  for (const Chunk& chunk : shard_.chunks) {
+    const std::span flags(&states_.flags[chunk.first_index], chunk.state_count);
+    if (std::ranges::all_of(flags, [](std::uint8_t flag_set) { return (flag_set & kIsAlone) != 0; }))
+      continue;
+    const std::span<const Slot> targets = graph_.find_targets(chunk, lane.symbol);
+    for (RowOffset row = 0; row < flags.size(); ++row) {
+      if ((flags[row] & kIsAlone) == 0) visit(chunk.first_index.add_offset(row), targets[row]);
     }
-    return requests;
   }
+}
 
-  Buffer<HashLink> make_links(TargetNodes& nodes) const {
-    const Buffer<StateId> requested_nodes = nodes.take_requested_nodes();
-    Buffer<HashLink> links;
-    links.reserve(nodes.get_node_count());
-    for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
-      for (const Chunk& chunk : shard_.chunks) {
-        std::span<const Slot> targets;
-        nodes.for_each_node(lane, chunk.first_index, chunk.first_index + chunk.state_count,
-                            [&](LocalIndex index) {
-                              const StateId addend = states_.child_indexes[index];
-                              if (states_.is_alone(index))
-                                return links.push_back(HashLink::make_final(addend));
-                              if (targets.empty()) targets = graph_.find_targets(chunk, lanes_[lane].symbol);
-                              const std::size_t request =
-                                  lane_requests_[lane].get_request(targets[index - chunk.first_index]);
-                              links.push_back(HashLink::make_step(addend, requested_nodes[request]));
-                            });
-      }
-    }
-    return links;
+PathHash::PathHash(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
+                   std::vector<PathLane> lanes)
+    : shard_(shard), graph_(graph), states_(states), lanes_(std::move(lanes)) {
+  for (const PathLane& lane : lanes_) {
+    Bitmap is_target(graph.get_slot_count());
+    // Most targets are marked already, and a store would delay the next load of its word.
+    for_each_active_target(lane, [&](LocalIndex, Slot target) {
+      if (!is_target.test_bit(target)) is_target.set_bit(target);
+    });
+    lane_requests_.push_back({count_requests(), RankedBitmap(std::move(is_target), graph.get_slot_count())});
   }
-
-  /// `values` is by request.
-  Buffer<std::uint64_t> sum_terms(Buffer<std::uint64_t> values, std::uint64_t key) const {
-    Buffer<std::uint64_t> terms(shard_.local_state_count, 0);
-    for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
-      const LaneRequests& requests = lane_requests_[lane];
-      const std::uint64_t lane_key = mix_bits(key + lane);
-      bool has_terms = false;
-      for (std::uint64_t& value :
-           std::span(values).subspan(requests.first_request, requests.slots.get_member_count())) {
-        has_terms |= value != 0;
-        value = mix_bits(lane_key + value) - mix_bits(lane_key);
-      }
-      if (!has_terms) continue;
-      for_each_active_target(lanes_[lane], [&](LocalIndex index, Slot target) {
-        terms[index] += values[requests.get_request(target)];
-      });
-    }
-    return terms;
+  if (lanes_.size() > 1 && has_too_many_nodes()) {
+    lanes_ = {{lanes_[0].symbol, 0}};
+    lane_requests_.resize(1);
   }
+}
 
- private:
-  struct LaneRequests {
-    std::size_t get_request(Slot slot) const { return first_request + slots.get_rank(slot); }
+std::size_t PathHash::count_requests() const {
+  if (lane_requests_.empty()) return 0;
+  return lane_requests_.back().first_request + lane_requests_.back().slots.get_member_count();
+}
 
-    std::size_t first_request;
-    RankedBitmap slots;
+/// Collective. The requests bound the nodes, but only the nodes are a function of the input.
+bool PathHash::has_too_many_nodes() const {
+  const auto exceeds_states = [&](std::uint64_t local_count) {
+    return sum_summaries(exchange_summaries(shard_.communicator, {local_count}), 0) >
+           shard_.shape.state_count;
   };
+  if (!exceeds_states(count_requests())) return false;
+  static_assert(kMaxLaneCount <= 32);
+  Buffer<std::uint32_t> lane_masks(graph_.get_slot_count(), 0);
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+    lane_requests_[lane].slots.for_each_member(
+        [&](std::size_t slot) { lane_masks[slot] |= 1U << lanes_[lane].next_lane; });
+  }
+  graph_.get_ghosts().reduce_values<std::uint32_t>(lane_masks, std::bit_or{});
+  std::uint64_t node_count = 0;
+  for (const std::uint32_t mask : std::span(lane_masks).first(shard_.local_state_count))
+    node_count += std::popcount(mask);
+  return exceeds_states(node_count);
+}
 
-  void for_each_active_target(const PathLane& lane, auto visit) const {
+TargetRequests PathHash::request_targets() const {
+  TargetRequests requests(shard_.rank_count);
+  requests.owners.reserve(count_requests());
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+    lane_requests_[lane].slots.for_each_member([&](std::size_t slot) {
+      const StateId state = graph_.get_ghosts().get_state(narrow_cast(slot));
+      requests.add_request(shard_.placement.locate_state(state), lanes_[lane].next_lane);
+    });
+  }
+  return requests;
+}
+
+Buffer<HashLink> PathHash::make_links(TargetNodes& nodes) const {
+  const Buffer<StateId> requested_nodes = nodes.take_requested_nodes();
+  Buffer<HashLink> links;
+  links.reserve(nodes.get_node_count());
+  for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
     for (const Chunk& chunk : shard_.chunks) {
-      const std::span flags(&states_.flags[chunk.first_index], chunk.state_count);
-      if (std::ranges::all_of(flags, [](std::uint8_t flag_set) { return (flag_set & kIsAlone) != 0; }))
-        continue;
-      const std::span<const Slot> targets = graph_.find_targets(chunk, lane.symbol);
-      for (RowOffset row = 0; row < flags.size(); ++row) {
-        if ((flags[row] & kIsAlone) == 0) visit(chunk.first_index.add_offset(row), targets[row]);
-      }
+      std::span<const Slot> targets;
+      nodes.for_each_node(
+          lane, chunk.first_index, chunk.first_index + chunk.state_count, [&](LocalIndex index) {
+            const StateId addend = states_.child_indexes[index];
+            if (states_.is_alone(index)) return links.push_back(HashLink::make_final(addend));
+            if (targets.empty()) targets = graph_.find_targets(chunk, lanes_[lane].symbol);
+            const std::size_t request = lane_requests_[lane].get_request(targets[index - chunk.first_index]);
+            links.push_back(HashLink::make_step(addend, requested_nodes[request]));
+          });
     }
   }
+  return links;
+}
 
-  const Shard& shard_;
-  const SweepGraph& graph_;
-  const SweepStates& states_;
-  std::span<const PathLane> lanes_;
-  std::vector<LaneRequests> lane_requests_;
-};
-
-}  // namespace
-
-Buffer<std::uint64_t> compute_path_terms(const Shard& shard, const SweepGraph& graph,
-                                         const SweepStates& states, std::span<const PathLane> lanes,
-                                         std::uint64_t key, const PathLimits& limits,
-                                         PathValueVisitor visit_value) {
-  const std::uint32_t lane_count = narrow_cast(lanes.size());
-  PathHash hash(shard, graph, states, lanes);
+/// Collective. Returns the value of each request.
+Buffer<std::uint64_t> PathHash::fetch_values(const PathLimits& limits, ValueVisitor visit_value) const {
+  TargetNodes nodes(shard_, limits, request_targets(), shard_.local_state_count, narrow_cast(lanes_.size()));
+  Buffer<HashLink> links = make_links(nodes);
+  if (nodes.get_load() == 1) follow_few_paths(nodes.get_layout(), limits, links);
+  if (nodes.get_load() > 1) follow_paths(nodes.get_layout(), limits, links);
   Buffer<std::uint64_t> values;
-  {
-    TargetNodes nodes(shard, limits, hash.request_targets(), shard.local_state_count, lane_count);
-    Buffer<HashLink> links = hash.make_links(nodes);
-    if (nodes.get_load() == 1) follow_few_paths(nodes.get_layout(), limits, links);
-    if (nodes.get_load() > 1) follow_paths(nodes.get_layout(), limits, links);
-    values.reserve(links.size());
-    for (const HashLink& link : std::exchange(links, {})) values.push_back(link.sum);
-    const std::uint64_t* value = values.data();
-    for (std::uint32_t lane = 0; lane < lane_count; ++lane) {
-      nodes.for_each_node(lane, 0, shard.local_state_count,
-                          [&](LocalIndex index) { visit_value(lane, index, *value++); });
-    }
-    values = nodes.deliver_values<std::uint64_t>(values);
+  values.reserve(links.size());
+  for (const HashLink& link : std::exchange(links, {})) values.push_back(link.sum);
+  const std::uint64_t* value = values.data();
+  for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
+    nodes.for_each_node(lane, 0, shard_.local_state_count,
+                        [&](LocalIndex index) { visit_value(lane, index, *value++); });
   }
-  return hash.sum_terms(std::move(values), key);
+  return nodes.deliver_values<std::uint64_t>(values);
+}
+
+Buffer<std::uint64_t> PathHash::compute_terms(const PathLimits& limits, ValueVisitor visit_value) const {
+  Buffer<std::uint64_t> values = fetch_values(limits, visit_value);
+  Buffer<std::uint64_t> terms(shard_.local_state_count, 0);
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+    const LaneRequests& requests = lane_requests_[lane];
+    const std::span lane_values =
+        std::span(values).subspan(requests.first_request, requests.slots.get_member_count());
+    if (std::ranges::all_of(lane_values, std::logical_not{})) continue;
+    // A bijection for each lane, which keeps 0.
+    const std::uint64_t key = mix_bits(lane);
+    for (std::uint64_t& value : lane_values) value = mix_bits(key + value) - mix_bits(key);
+    for_each_active_target(lanes_[lane], [&](LocalIndex index, Slot target) {
+      terms[index] += values[requests.get_request(target)];
+    });
+  }
+  return terms;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -5,21 +5,52 @@
 #pragma once
 
 #include "automaton/certificate.h"
-#include "refine/paths/links.h"
+#include "refine/paths/hash_link.h"
+#include "refine/paths/target_nodes.h"
 #include "refine/sweep/sweep_graph.h"
 #include "refine/sweep_states.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Receives each value that a state without kIsAlone reads, by ascending lane and then index.
-using PathValueVisitor = absl::FunctionRef<void(std::uint32_t lane, LocalIndex index, std::uint64_t value)>;
+/// A *node* is a state and a lane whose value some state without kIsAlone reads. Few states are targets on
+/// one symbol, so only the nodes get a link. The value of a state with kIsAlone is its addend.
+class PathHash {
+ public:
+  /// Receives the value of each node of this rank, by ascending lane and then index.
+  using ValueVisitor = absl::FunctionRef<void(std::uint32_t lane, LocalIndex index, std::uint64_t value)>;
 
-/// Collective. The addend of a state is its child index, and so is the value of a state with kIsAlone.
-/// Returns for each state a hash of its result under `key`, which is 0 if it is alone or all its successor
-/// values are 0. Requires `lanes` that limit_lanes has returned, and the rank's own child indexes.
-Buffer<std::uint64_t> compute_path_terms(const Shard& shard, const SweepGraph& graph,
-                                         const SweepStates& states, std::span<const PathLane> lanes,
-                                         std::uint64_t key, const PathLimits& limits,
-                                         PathValueVisitor visit_value);
+  /// Collective. Reads only the rank's own child indexes.
+  PathHash(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
+           std::vector<PathLane> lanes);
+
+  /// The given lanes; or one with their first symbol, if they have more nodes than the automaton has states.
+  const std::vector<PathLane>& get_lanes() const { return lanes_; }
+
+  /// Collective. Returns for each state a hash of its result, which is 0 if it is alone or all its successor
+  /// values are 0.
+  Buffer<std::uint64_t> compute_terms(const PathLimits& limits, ValueVisitor visit_value) const;
+
+ private:
+  /// The distinct targets of one lane.
+  struct LaneRequests {
+    std::size_t get_request(Slot slot) const { return first_request + slots.get_rank(slot); }
+
+    std::size_t first_request;
+    RankedBitmap slots;
+  };
+
+  void for_each_active_target(const PathLane& lane, auto visit) const;
+  std::size_t count_requests() const;
+  bool has_too_many_nodes() const;
+  TargetRequests request_targets() const;
+  Buffer<HashLink> make_links(TargetNodes& nodes) const;
+  Buffer<std::uint64_t> fetch_values(const PathLimits& limits, ValueVisitor visit_value) const;
+
+  const Shard& shard_;
+  const SweepGraph& graph_;
+  const SweepStates& states_;
+  std::vector<PathLane> lanes_;
+  std::vector<LaneRequests> lane_requests_;
+};
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

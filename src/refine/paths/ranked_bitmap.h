@@ -20,6 +20,12 @@ class RankedBitmap {
   const Bitmap& get_bitmap() const { return bitmap_; }
   std::uint32_t get_member_count() const { return member_count_; }
 
+  /// Calls `visit(index)` for each member, in ascending order.
+  void for_each_member(auto visit) const {
+    for (std::size_t word = 0; word < first_ranks_.size(); ++word)
+      for_each_bit(bitmap_.get_word(word), word * Bitmap::kWordBits, visit);
+  }
+
   /// Returns the number of members below `index`.
   std::uint32_t get_rank(std::size_t index) const {
     const std::size_t word = index / Bitmap::kWordBits;

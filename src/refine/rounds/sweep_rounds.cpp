@@ -1,6 +1,8 @@
 #include "refine/rounds/sweep_rounds.h"
 
 #include "refine/closure/closure_step.h"
+#include "refine/paths/path_hash.h"
+#include "refine/paths/rule_schedule.h"
 #include "refine/rounds/sweep_partition.h"
 #include "refine/split/splitter.h"
 
@@ -36,18 +38,22 @@ class SweepRounds {
   /// Collective.
   void run_round() {
     for (std::uint8_t& flags : states_.flags) flags &= ~kRoundFlags;
+    const std::optional<RoundRule> rule = has_rules_ ? schedule_.choose_rule() : std::nullopt;
     LocalCount risen_count = 0;
     RoundKeys keys;
     if (rounds_.get_round() == 0) {
       keys = collect_label_keys();
-    } else if (is_closure_due()) {
+    } else if (!rule) {
+      keys = sweep_rows([](std::size_t) { return 0; });
+    } else if (rule->rule == JumpRule::kPathHash) {
+      const Buffer<std::uint64_t> terms = run_path_hash(rule->lanes);
+      keys = sweep_rows([term = terms.data()](std::size_t index) { return term[index]; });
+    } else {
       shard_.report_step({"closure"});
       risen_count = run_closure_step(regions_, states_, rounds_.recorder);
       keys = sweep_rows([flags = states_.flags.data(), values = states_.values.data()](std::size_t index) {
         return select_value((flags[index] & kHasRisen) != 0, values[index], 0U);
       });
-    } else {
-      keys = sweep_rows([](std::size_t) { return 0; });
     }
     const LocalCount change_count = split_blocks(std::move(keys));
     rounds_.finish_records([&](LocalIndex index) { return states_.blocks[index]; });
@@ -58,11 +64,19 @@ class SweepRounds {
   }
 
  private:
-  /// Bounds the values of all closures by twice the states and the changes, plus those of one closure.
-  bool is_closure_due() const {
-    const SweepSchedule& schedule = context_.checkpoint.sweep_schedule;
-    return context_.options.jump_mode != JumpMode::kOff &&
-           schedule.value_count <= 2 * (shard_.shape.state_count + schedule.change_count);
+  /// Collective. Returns the term of each state.
+  Buffer<std::uint64_t> run_path_hash(const std::vector<PathLane>& lanes) {
+    shard_.report_step({"path hash"});
+    const PathHash hash(shard_, graph_, states_, lanes);
+    CertificateRecorder& recorder = rounds_.recorder;
+    recorder.start_round(JumpRule::kPathHash, hash.get_lanes());
+    return hash.compute_terms(PathLimits::choose_limits(shard_, context_.options.batch_record_count),
+                              [&](std::uint32_t lane, LocalIndex index, std::uint64_t value) {
+                                if (!states_.is_alone(index))
+                                  recorder.add_record(RecordKind::kAddend, states_.blocks[index],
+                                                      states_.child_indexes[index]);
+                                recorder.stage_value(index, value, narrow_cast<std::uint16_t>(lane));
+                              });
   }
 
   bool has_long_rounds() const {
@@ -117,13 +131,20 @@ class SweepRounds {
 
   /// Collective.
   void push_child_indexes(LocalCount change_count, LocalCount risen_count) {
+    SymbolVotes votes(shard_.shape.symbol_count);
+    if (has_rules_ && schedule_.needs_votes()) {
+      shard_.report_step({"counting votes"});
+      votes = count_votes(shard_, graph_, states_, regions_.get_weight_exponents(), schedule_.get_ranking());
+    }
     shard_.report_step({"sending changes"});
-    const std::vector<Summary> summaries =
-        graph_.get_ghosts().push_values<StateId>(states_.child_indexes, Summary{change_count, risen_count});
-    SweepSchedule& schedule = context_.checkpoint.sweep_schedule;
-    schedule.last_change_count = sum_summaries(summaries, kChangeCount);
-    schedule.change_count += schedule.last_change_count;
-    schedule.value_count += sum_summaries(summaries, kRisenCount);
+    std::vector<Summary> summaries;
+    graph_.get_ghosts().push_values<StateId>(states_.child_indexes, [&](Outbox<std::byte>& messages) {
+      summaries = exchange_with_votes(shard_, messages, {change_count, risen_count}, votes);
+    });
+    if (!has_rules_) return;
+    schedule_.finish_round({totals_.new_block_count, sum_summaries(summaries, kChangeCount),
+                            sum_summaries(summaries, kRisenCount)},
+                           votes);
   }
 
   RoundSequence& rounds_;
@@ -134,6 +155,8 @@ class SweepRounds {
   SweepPartition& partition_;
   SweepStates& states_;
   Splitter splitter_;
+  bool has_rules_ = context_.options.jump_mode != JumpMode::kOff;
+  RuleSchedule schedule_{context_.checkpoint, shard_.shape.state_count};
   RoundTotals totals_;                      ///< Of the last round.
   Outbox<BlockMemberCount> member_counts_;  ///< Of the last round's new blocks.
 };

@@ -1,0 +1,88 @@
+#include "refine/paths/rule_schedule.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+// journal/path-hashes.md has the measurements behind these.
+constexpr std::uint32_t kFirstHashRound = 4;
+constexpr std::uint32_t kMinHashInterval = 3;
+constexpr std::uint32_t kFailuresPerDoubling = 3;
+/// Before this round, only the rounds that precede a path hash vote, and the hash follows one symbol.
+constexpr std::uint32_t kFirstRankedRound = 8;
+constexpr std::uint32_t kFailuresPerPause = 2;
+/// Each further pause doubles these two.
+constexpr std::uint32_t kFirstPauseLength = 12;
+constexpr std::uint32_t kFirstMatchCount = 3;
+
+/// Saturates far above any number of sweep rounds.
+std::uint32_t double_repeatedly(std::uint32_t value, std::uint32_t count) {
+  return value << std::min(count, 20U);
+}
+
+std::uint32_t count_earlier_pauses(const SweepSchedule& schedule) {
+  return schedule.failed_hash_count / kFailuresPerPause - 1;
+}
+
+}  // namespace
+
+std::vector<PathLane> RuleSchedule::choose_lanes() const {
+  if (is_paused())
+    return history_.find_word_lanes(double_repeatedly(kFirstMatchCount, count_earlier_pauses(schedule_)));
+  if (get_round() < std::max(schedule_.next_path_hash_round, kFirstHashRound)) return {};
+  return history_.make_symbol_lanes(get_round() < kFirstRankedRound ? 1 : kMaxLaneCount);
+}
+
+std::optional<RoundRule> RuleSchedule::choose_rule() const {
+  if (std::vector<PathLane> lanes = choose_lanes(); !lanes.empty())
+    return RoundRule{get_round(), JumpRule::kPathHash, std::move(lanes)};
+  // Bounds the values of all closures by twice the states and the changes, plus those of one closure.
+  const std::uint64_t max_value_count = 2 * (state_count_ + schedule_.change_count);
+  if (get_round() == 0 || is_paused() || schedule_.value_count > max_value_count) return std::nullopt;
+  return RoundRule{get_round(), JumpRule::kDistance, {}};
+}
+
+bool RuleSchedule::needs_votes() const {
+  if (!choose_lanes().empty()) return false;
+  const std::uint32_t voting_round_count = get_round() < kFirstRankedRound ? 1 : 2;
+  return is_paused() ||
+         get_round() + voting_round_count >= std::max(schedule_.next_path_hash_round, kFirstHashRound);
+}
+
+void RuleSchedule::finish_round(const RoundOutcome& outcome, const SymbolVotes& votes) {
+  schedule_.change_count += outcome.change_count;
+  schedule_.value_count += outcome.risen_count;
+  if (!choose_lanes().empty()) {
+    finish_path_hash(outcome.new_block_count);
+  } else if (needs_votes()) {
+    // No single word explains a round without a majority.
+    if (!history_.add_votes(votes) && is_paused()) end_pause();
+  }
+  checkpoint_.vote_history = history_.encode_history();
+}
+
+void RuleSchedule::finish_path_hash(std::uint64_t new_block_count) {
+  const std::uint32_t round = get_round();
+  const auto count_new_blocks = [&](std::uint32_t earlier_round) {
+    return checkpoint_.get_first_block(earlier_round + 1) - checkpoint_.get_first_block(earlier_round);
+  };
+  const std::uint64_t expected_count = std::max(count_new_blocks(round - 1), count_new_blocks(round - 2));
+  // The rounds before the first hash are too wide to compare with.
+  const bool has_failed = round != kFirstHashRound && new_block_count <= expected_count + expected_count / 4;
+  schedule_.failed_hash_count = has_failed ? schedule_.failed_hash_count + 1 : 0;
+  history_.clear_winners();
+  // A closure hides the symbols that it passes from the votes.
+  const bool starts_pause = has_failed && schedule_.failed_hash_count % kFailuresPerPause == 0;
+  end_pause();
+  if (!starts_pause) return;
+  const std::uint32_t length = double_repeatedly(kFirstPauseLength, count_earlier_pauses(schedule_));
+  schedule_.closure_pause_end += length;
+  schedule_.next_path_hash_round += length;
+}
+
+void RuleSchedule::end_pause() {
+  schedule_.closure_pause_end = get_round() + 1;
+  schedule_.next_path_hash_round =
+      get_round() + double_repeatedly(kMinHashInterval, schedule_.failed_hash_count / kFailuresPerDoubling);
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,0 +1,46 @@
+// Which equation each sweep round solves. See "The schedule" in docs/algorithm.md.
+#pragma once
+
+#include "checkpoint/checkpoint.h"
+#include "refine/paths/vote_history.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+/// The totals of a round over all ranks.
+struct RoundOutcome {
+  std::uint64_t new_block_count = 0;
+  std::uint64_t change_count = 0;  ///< The states that it has renumbered.
+  std::uint64_t risen_count = 0;   ///< The values that its closure has raised.
+};
+
+/// Plans the round `checkpoint.progress.round`. All its state is in `checkpoint`, and depends on the input
+/// alone.
+class RuleSchedule {
+ public:
+  /// Throws CorruptDataError.
+  RuleSchedule(Checkpoint& checkpoint, StateCount state_count)
+      : checkpoint_(checkpoint), state_count_(state_count), history_(checkpoint.vote_history) {}
+
+  /// Returns nothing for a plain round.
+  std::optional<RoundRule> choose_rule() const;
+
+  bool needs_votes() const;
+  std::span<const std::uint32_t> get_ranking() const { return history_.get_ranking(); }
+
+  /// Call it before the checkpoint counts the round. `votes` matter only if needs_votes.
+  void finish_round(const RoundOutcome& outcome, const SymbolVotes& votes);
+
+ private:
+  std::uint32_t get_round() const { return checkpoint_.progress.round; }
+  bool is_paused() const { return get_round() < schedule_.closure_pause_end; }
+  std::vector<PathLane> choose_lanes() const;
+  void finish_path_hash(std::uint64_t new_block_count);
+  void end_pause();
+
+  Checkpoint& checkpoint_;
+  SweepSchedule& schedule_ = checkpoint_.sweep_schedule;
+  StateCount state_count_;
+  VoteHistory history_;
+};
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,0 +1,119 @@
+#include "refine/paths/symbol_votes.h"
+
+#include "refine/bitmap.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+constexpr std::uint32_t kMaskBits = 64;
+
+/// Adds up the weights of equal masks first, because a vote costs a step for each symbol.
+class VoteCache {
+ public:
+  VoteCache(std::uint32_t first_symbol, std::span<const std::uint32_t> ranking, SymbolVotes& votes)
+      : first_symbol_(first_symbol), ranking_(ranking), votes_(votes) {}
+
+  void add_voter(SymbolMask symbols, std::uint64_t weight) {
+    Entry& entry = entries_[hash_to_slot(symbols, kSlotBits)];
+    if (entry.symbols != symbols) flush_entry(std::exchange(entry, {symbols, 0}));
+    entry.weight += weight;
+  }
+
+  void flush_entries() {
+    for (Entry& entry : entries_) flush_entry(std::exchange(entry, {}));
+  }
+
+ private:
+  static constexpr unsigned kSlotBits = 11;
+
+  struct Entry {
+    SymbolMask symbols;
+    std::uint64_t weight;
+  };
+
+  void flush_entry(const Entry& entry) {
+    if (entry.symbols != 0)
+      votes_.add_vote(first_symbol_, entry.symbols, entry.weight * std::popcount(entry.symbols), ranking_);
+  }
+
+  std::uint32_t first_symbol_;
+  std::span<const std::uint32_t> ranking_;
+  SymbolVotes& votes_;
+  std::array<Entry, 1U << kSlotBits> entries_{};
+};
+
+}  // namespace
+
+void SymbolVotes::add_vote(std::uint32_t first_symbol, SymbolMask symbols, std::uint64_t weight,
+                           std::span<const std::uint32_t> ranking) {
+  for_each_bit(symbols, first_symbol, [&](std::size_t symbol) { sums_[symbol] += weight; });
+  const auto ranked = std::ranges::find_if(ranking, [&](std::uint32_t symbol) {
+    return symbol - first_symbol < kMaskBits && (symbols >> (symbol - first_symbol) & 1) != 0;
+  });
+  sums_[symbol_count_ + (ranked != ranking.end() ? *ranked : first_symbol + std::countr_zero(symbols))] +=
+      weight;
+}
+
+Bytes SymbolVotes::encode_votes() const {
+  SparseEncoder encoder;
+  encoder.add_values(0, 2 * symbol_count_, [&](std::size_t position) { return sums_[position]; });
+  return encoder.take_bytes();
+}
+
+void SymbolVotes::add_encoded_votes(ByteSpan encoded) {
+  SparseDecoder(encoded, 2 * symbol_count_).for_each_value([&](std::uint32_t position, std::uint64_t sum) {
+    sums_[position] += sum;
+  });
+}
+
+SymbolVotes count_votes(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
+                        std::span<const std::uint8_t> weight_exponents,
+                        std::span<const std::uint32_t> ranking) {
+  const StateId* child_indexes = states.child_indexes.data();
+  Bitmap was_renumbered(graph.get_slot_count());
+  for (Slot slot = 0; slot < graph.get_slot_count(); ++slot) {
+    const bool is_set = slot < shard.local_state_count
+                            ? (states.flags[LocalIndex(slot)] & kWasRenumbered) != 0
+                            : child_indexes[slot] != 0;
+    was_renumbered.get_word(slot / Bitmap::kWordBits) |= std::uint64_t{is_set} << slot % Bitmap::kWordBits;
+  }
+  SymbolVotes votes(shard.shape.symbol_count);
+  for (std::uint32_t first_symbol = 0; first_symbol < shard.shape.symbol_count; first_symbol += kMaskBits) {
+    VoteCache cache(first_symbol, ranking, votes);
+    for (const Chunk& chunk : shard.chunks) {
+      const std::span children(&child_indexes[chunk.first_index], chunk.state_count);
+      if (std::ranges::all_of(children, std::logical_not{})) continue;
+      const std::span<const SymbolMask> masks =
+          graph.mask_symbols(chunk, first_symbol, [&](Slot slot) { return was_renumbered.test_bit(slot); });
+      for (std::size_t row = 0; row < children.size(); ++row) {
+        if (children[row] != 0)
+          cache.add_voter(masks[row], std::uint64_t{1} << weight_exponents[chunk.first_index + row]);
+      }
+    }
+    cache.flush_entries();
+  }
+  return votes;
+}
+
+std::vector<Summary> exchange_with_votes(const Shard& shard, Outbox<std::byte>& messages, Summary summary,
+                                         SymbolVotes& votes) {
+  const Bytes encoded = std::exchange(votes, SymbolVotes(shard.shape.symbol_count)).encode_votes();
+  summary.back() = encoded.size();
+  for (Bytes& message : messages) {
+    message.reserve(message.size() + encoded.size());
+    message.append(encoded);
+  }
+  Delivery<std::byte> delivery =
+      shard.communicator.exchange_bytes(std::move(messages), 0, {.summary = summary});
+  messages = std::move(delivery.messages);
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+    ByteReader reader(messages[rank]);
+    const std::size_t size =
+        reader.read_bytes(messages[rank].size() - delivery.summaries[rank].back()).size();
+    votes.add_encoded_votes(reader.get_remaining());
+    messages[rank].resize(size);
+  }
+  return std::move(delivery.summaries);
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
