@@ -262,7 +262,7 @@ class RenumberingCheck {
     Buffer<StateId> states;
     RowWalk(rows).visit_states(patch_targets, [&](const RowWindow<StateId>& window) {
       states.clear();
-      for (const std::size_t row : window.rows) states.push_back(row_states[row]);
+      for (const WalkStep& step : window.steps) states.push_back(row_states[step.row]);
       hasher_.add_rows(states, window.table, totals_.rows[automaton]);
       if (automaton == kUserInput) sum += checksum_table(states, window.table);
       if (automaton == kUserOutput)

@@ -43,10 +43,10 @@ TEST(RowWalkTest, VisitsEachRowOnceWithItsTargets) {
       pack_rows(dense, rows);
       std::vector<int> visit_counts(rows.get_row_count());
       RowWalk(rows).visit_states(rows.patch_targets, [&](const RowWindow<StateId>& window) {
-        for (std::size_t index = 0; index < window.rows.size(); ++index) {
-          const std::size_t row = window.rows[index];
+        for (std::size_t index = 0; index < window.steps.size(); ++index) {
+          const std::size_t row = window.steps[index].row;
           ++visit_counts.at(row);
-          ASSERT_EQ(window.get_label(index), dense.labels[row]);
+          ASSERT_EQ(window.steps[index].label, dense.labels[row]);
           ASSERT_TRUE(
               std::equal(dense.get_row(row).begin(), dense.get_row(row).end(), window.get_targets(index)));
         }
@@ -75,9 +75,9 @@ TEST(RowWalkTest, ExpandsTheDeepestStackOfTheLargestPiece) {
   }
   std::size_t row_count = 0;
   RowWalk(rows).visit_states(rows.patch_targets, [&](const RowWindow<StateId>& window) {
-    for (std::size_t index = 0; index < window.rows.size(); ++index, ++row_count) {
+    for (std::size_t index = 0; index < window.steps.size(); ++index, ++row_count) {
       std::vector<StateId> expected(kSymbolCount);
-      for (std::uint32_t row = window.rows[index]; row != 0; row = rows.references[row])
+      for (std::uint32_t row = window.steps[index].row; row != 0; row = rows.references[row])
         expected[rows.patch_symbols[row]] = row;
       ASSERT_TRUE(std::equal(expected.begin(), expected.end(), window.get_targets(index)));
     }

@@ -6,12 +6,16 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 LinearHash EquivalenceCheck::hash_row(const RowWindow<StateId>& window, std::size_t index) const {
   const LinearHasher& hasher = hasher_.get_linear_hasher();
-  return hasher.hash_label(window.get_label(index)) + hasher.hash_targets(window.get_targets(index));
+  return hasher.hash_label(window.steps[index].label) + hasher.hash_targets(window.get_targets(index));
 }
 
 void EquivalenceCheck::add_output_rows(const RowWindow<StateId>& window) {
-  for (std::size_t index = 0; index < window.rows.size(); ++index) {
-    const std::uint32_t row = window.rows[index];
+  for (const WalkStep& step : window.steps) {
+    __builtin_prefetch(&member_counts_[step.row]);
+    __builtin_prefetch(&output_hashes_[step.row], /*rw=*/1);
+  }
+  for (std::size_t index = 0; index < window.steps.size(); ++index) {
+    const std::uint32_t row = window.steps[index].row;
     const LinearHash hash = output_hashes_[row] = hash_row(window, index);
     if (member_counts_[row] != 0)
       sums_.expected_members +=
@@ -20,15 +24,19 @@ void EquivalenceCheck::add_output_rows(const RowWindow<StateId>& window) {
 }
 
 void EquivalenceCheck::check_members(const InputPiece& piece, const RowWindow<StateId>& window) {
-  for (std::size_t index = 0; index < window.rows.size(); ++index) {
-    const StateId output_state = piece.output_states[window.rows[index]];
+  for (const WalkStep& step : window.steps) {
+    const std::size_t output_row = piece.output_states[step.row] - first_output_state_;
+    __builtin_prefetch(output_hashes_.data() + std::min(output_row, output_hashes_.size()));
+  }
+  for (std::size_t index = 0; index < window.steps.size(); ++index) {
+    const StateId output_state = piece.output_states[window.steps[index].row];
     if (output_state == kNoState) continue;
     const LinearHash hash = hash_row(window, index);
     if (output_state < first_output_state_) {
       sums_.distant_members += hasher_.hash_element(output_state, 0, hash);
     } else if (hash != output_hashes_[output_state - first_output_state_]) {
       fail_check("output state {} and its members have different rows, such as that of state {}",
-                 output_state, piece.first_state + window.rows[index]);
+                 output_state, piece.first_state + window.steps[index].row);
     }
   }
 }

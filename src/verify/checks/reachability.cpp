@@ -65,9 +65,9 @@ void find_patch_minimums(const PackedRows& rows, std::span<const SearchDepth> ro
   Buffer<std::uint32_t> patches(patch_values.size());
   std::iota(patches.begin(), patches.end(), 0);
   RowWalk(rows).visit_indexes(patches, [&](const RowWindow<std::uint32_t>& window) {
-    for (std::size_t index = 0; index < window.rows.size(); ++index) {
-      if (!is_lower(window.rows[index])) continue;
-      const SearchDepth value = row_values[window.rows[index]];
+    for (std::size_t index = 0; index < window.steps.size(); ++index) {
+      if (!is_lower(window.steps[index].row)) continue;
+      const SearchDepth value = row_values[window.steps[index].row];
       for (const std::uint32_t patch : std::span(window.get_targets(index), window.symbol_count)) {
         if (value < patch_values[patch]) patch_values[patch] = value;
       }

@@ -35,6 +35,15 @@ Buffer<std::uint32_t> index_splits(const SignaturePiece& piece) {
   return offsets;
 }
 
+/// Appends the first `count` of `handles` to `list`.
+void append_handles(std::span<const NodeHandle> handles, std::size_t count, Buffer<NodeHandle>& list) {
+  // Most rows take the copy of constant size, which has no unpredictable branch.
+  constexpr std::size_t kGroupSize = 16;
+  if (count > kGroupSize || handles.size() < kGroupSize) return list.append(handles.first(count));
+  list.append(handles.first<kGroupSize>());
+  list.resize(list.size() - kGroupSize + count);
+}
+
 class SignatureCheck {
  public:
   SignatureCheck(const Context& context, const AncestorForest& forest, DistinctKeys& keys)
@@ -48,15 +57,23 @@ class SignatureCheck {
   /// `handles` are those of the piece's states and then of its patch targets.
   void add_piece(const SignaturePiece& piece, std::span<const NodeHandle> handles) {
     const Buffer<std::uint32_t> offsets = index_splits(piece);
+    const std::span<const NodeHandle> patch_handles = handles.subspan(piece.rows.get_row_count());
     const auto add_window = [&](const RowWindow<NodeHandle>& window) {
-      for (std::size_t index = 0; index < window.rows.size(); ++index) {
-        const std::size_t row = window.rows[index];
+      window_nodes_.clear();
+      for (const WalkStep& step : window.steps) {
+        __builtin_prefetch(piece.splits.data() + offsets[step.row]);
+        window_nodes_.push_back(handles[step.row]);
+        append_handles(patch_handles.subspan(step.first_patch), step.patch_count, window_nodes_);
+      }
+      forest_.prefetch_ancestors(window_nodes_);
+      for (std::size_t index = 0; index < window.steps.size(); ++index) {
+        const std::size_t row = window.steps[index].row;
         add_state(forest_.get_node(handles[row]), piece.has_births,
                   piece.splits.first(offsets[row + 1]).subspan(offsets[row]),
-                  {window.get_label(index), {window.get_targets(index), window.symbol_count}});
+                  {window.steps[index].label, {window.get_targets(index), window.symbol_count}});
       }
     };
-    RowWalk(piece.rows).visit_indexes(handles.subspan(piece.rows.get_row_count()), add_window);
+    RowWalk(piece.rows).visit_indexes(patch_handles, add_window);
   }
 
  private:
@@ -99,6 +116,7 @@ class SignatureCheck {
   DistinctKeys& keys_;
   BlockHasher block_hasher_;
   EquationCheck equations_;
+  Buffer<NodeHandle> window_nodes_;
 };
 
 }  // namespace

@@ -103,6 +103,18 @@ class ForestChecker {
 
 }  // namespace
 
+void AncestorForest::prefetch_ancestors(std::span<NodeHandle> indexes) const {
+  constexpr int kLevelCount = 3;
+  for (NodeHandle& index : indexes) __builtin_prefetch(&nodes[index &= ~kHasDistance]);
+  for (int level = 0; level < kLevelCount; ++level) {
+    for (NodeHandle& index : indexes) {
+      __builtin_prefetch(records.data() + nodes[index].first_record);
+      index = nodes[index].parent_index;
+      __builtin_prefetch(&nodes[index]);
+    }
+  }
+}
+
 Ancestry::Ancestry(const Context& context, LocalCertificate certificate)
     : rules_(context.task.quotient.rules),
       certificate_(std::move(certificate)),

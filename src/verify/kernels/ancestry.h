@@ -33,6 +33,10 @@ struct AncestorForest {
     return {records.data() + node[0].first_record, records.data() + node[1].first_record};
   }
 
+  /// Brings the nodes `indexes`, their nearest ancestors and their records into the cache. Level by level,
+  /// the cache misses overlap. Overwrites `indexes`.
+  void prefetch_ancestors(std::span<NodeHandle> indexes) const;
+
   Buffer<AncestorNode> nodes;  ///< A further one has the end of the records.
   Buffer<Record> records;
   Buffer<NodeHandle> handles;  ///< One for each requested state.

@@ -13,6 +13,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 constexpr std::size_t kLevelCount = std::numeric_limits<std::uint16_t>::digits + 1;
 /// A window and its copies stay in the first-level cache.
 constexpr std::size_t kWindowValueCount = 2048;
+constexpr std::ptrdiff_t kPrefetchStepCount = 24;
 
 /// Expands rows, with `patch_values` in place of their patch targets. A local instance stays in registers.
 template <typename Value>
@@ -20,16 +21,20 @@ class RowExpander {
  public:
   RowExpander(const PackedRows& rows, const Value* patch_values)
       : symbol_count_(rows.symbol_count),
-        offsets_(rows.patch_offsets.data()),
         symbols_(rows.patch_symbols.data()),
         sets_(rows.symbol_sets.data()),
         patch_values_(patch_values) {}
 
-  /// `reference` is the expanded reference of `row`, or any row if it has none. Accesses up to kRowPadding
+  HWY_INLINE void prefetch_patches(const WalkStep& step) const {
+    __builtin_prefetch(symbols_ + step.first_patch);
+    __builtin_prefetch(patch_values_ + step.first_patch);
+  }
+
+  /// `reference` is the expanded reference of the row, or any row if it has none. Accesses up to kRowPadding
   /// elements after both.
-  HWY_INLINE void expand_row(std::size_t row, const Value* reference, Value* values) const {
-    std::size_t patch = offsets_[row];
-    const std::size_t end_patch = offsets_[row + 1];
+  HWY_INLINE void expand_row(const WalkStep& step, const Value* reference, Value* values) const {
+    std::size_t patch = step.first_patch;
+    const std::size_t end_patch = patch + step.patch_count;
     if (end_patch - patch == symbol_count_) return copy_row(patch_values_ + patch, values);
     for (std::size_t symbol = 0; symbol < symbol_count_; symbol += simd::Lanes(kTag))
       simd::StoreU(simd::LoadU(kTag, reference + symbol), kTag, values + symbol);
@@ -52,7 +57,6 @@ class RowExpander {
   static constexpr auto kTag = kValueTag<Value>;
 
   std::size_t symbol_count_;
-  const std::uint32_t* offsets_;
   const std::uint16_t* symbols_;
   const SymbolSet* sets_;
   const Value* patch_values_;
@@ -67,19 +71,20 @@ HWY_INLINE void expand_windows(const RowWalk& walk, const Value* patch_values, W
   Buffer<Value> table(window_size * row_size + kRowPadding, 0);
   Buffer<Value> kept_rows(kLevelCount * row_size + kRowPadding, 0);
   std::array<const Value*, kLevelCount> stack{kept_rows.data()};
-  const RowWalk::Levels* levels = walk.get_levels().data();
-  for (std::span<const std::uint16_t> order = walk.get_order(); !order.empty();) {
-    const std::span<const std::uint16_t> window = order.first(std::min(window_size, order.size()));
-    order = order.subspan(window.size());
+  const WalkStep* last_step = &walk.get_steps().back();
+  for (std::span<const WalkStep> steps = walk.get_steps(); !steps.empty();) {
+    const std::span<const WalkStep> window = steps.first(std::min(window_size, steps.size()));
+    steps = steps.subspan(window.size());
     Value* values = table.data();
-    for (const std::size_t row : window) {
-      *values++ = rows.labels[row];
-      expander.expand_row(row, stack[levels->reference], values);
-      stack[levels++->row] = values;
+    for (const WalkStep& step : window) {
+      expander.prefetch_patches((&step)[std::min<std::ptrdiff_t>(kPrefetchStepCount, last_step - &step)]);
+      *values++ = step.label;
+      expander.expand_row(step, stack[step.reference_level], values);
+      stack[step.level] = values;
       values += rows.symbol_count;
     }
     visit({window, {table.data(), values}, rows.symbol_count});
-    for (std::size_t level = 0; level <= levels[-1].row; ++level) {
+    for (std::size_t level = 0; level <= window.back().level; ++level) {
       Value* kept_row = &kept_rows[level * row_size];
       if (stack[level] != kept_row) expander.copy_row(std::exchange(stack[level], kept_row), kept_row);
     }
@@ -104,13 +109,13 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 HWY_EXPORT(expand_words);
 HWY_EXPORT(expand_ids);
 
-RowWalk::RowWalk(const PackedRows& rows)
-    : rows_(rows), order_(rows.get_row_count()), levels_(rows.get_row_count()) {
+RowWalk::RowWalk(const PackedRows& rows) : rows_(rows), steps_(rows.get_row_count()) {
   struct Subtree {
-    std::uint32_t size = 1;
     std::uint32_t largest_child = 0;  ///< Its size above its row.
-    std::uint32_t first_position = 0;
-    std::uint32_t end_position = 0;  ///< Of the children so far, but the largest.
+    std::uint16_t size = 1;
+    std::uint16_t first_position = 0;
+    std::uint16_t end_position = 0;  ///< Of the children so far, but the largest.
+    std::uint16_t level = 0;
   };
   constexpr unsigned kRowBits = std::numeric_limits<std::uint16_t>::digits;
   const std::uint32_t row_count = narrow_cast(rows.get_row_count());
@@ -120,13 +125,14 @@ RowWalk::RowWalk(const PackedRows& rows)
     if (references[row] == row) continue;
     Subtree& parent = subtrees[references[row]];
     parent.size += subtrees[row].size;
-    parent.largest_child = std::max(parent.largest_child, subtrees[row].size << kRowBits | row);
+    parent.largest_child =
+        std::max(parent.largest_child, std::uint32_t{subtrees[row].size} << kRowBits | row);
   }
   std::uint32_t root_end = 0;
   for (std::uint32_t row = 0; row < row_count; ++row) {
     Subtree& subtree = subtrees[row];
     std::uint32_t position = root_end;
-    Levels levels{};
+    std::uint16_t reference_level = 0;
     if (references[row] == row) {
       root_end += subtree.size;
     } else {
@@ -136,13 +142,18 @@ RowWalk::RowWalk(const PackedRows& rows)
       position = parent.first_position + parent.size - subtree.size;
       position += is_smaller * (parent.end_position - position);
       parent.end_position += is_smaller * subtree.size;
-      levels.reference = levels_[parent.first_position].row;
-      levels.row = levels.reference + is_smaller;
+      reference_level = parent.level;
+      subtree.level = parent.level + is_smaller;
     }
     subtree.first_position = position;
     subtree.end_position = position + 1;
-    order_[position] = row;
-    levels_[position] = levels;
+    const std::uint32_t first_patch = rows.patch_offsets[row];
+    steps_[position] = {first_patch,
+                        static_cast<std::uint16_t>(rows.patch_offsets[row + 1] - first_patch),
+                        static_cast<std::uint16_t>(row),
+                        rows.labels[row],
+                        subtree.level,
+                        reference_level};
   }
 }
 

@@ -7,15 +7,24 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
+/// One row of a RowWalk.
+struct WalkStep {
+  std::uint32_t first_patch;
+  std::uint16_t patch_count;
+  std::uint16_t row;  ///< Its offset in the piece.
+  Label label;
+  std::uint16_t level;  ///< Its position on the stack of the walk.
+  std::uint16_t reference_level;
+};
+
 /// A few expanded rows of a piece.
 template <typename Value>
 struct RowWindow {
-  Label get_label(std::size_t index) const { return narrow_cast<Label>(table[index * (1 + symbol_count)]); }
   /// kRowPadding elements after the targets are readable.
   const Value* get_targets(std::size_t index) const { return &table[index * (1 + symbol_count) + 1]; }
 
-  std::span<const std::uint16_t> rows;  ///< Their offsets in the piece.
-  std::span<const Value> table;         ///< The label and the targets of each.
+  std::span<const WalkStep> steps;
+  std::span<const Value> table;  ///< The label and the targets of each.
   std::size_t symbol_count;
 };
 
@@ -26,12 +35,6 @@ using WindowVisitor = absl::FunctionRef<void(const RowWindow<Value>&)>;
 /// largest subtree of a row comes last, so only a logarithmic number of earlier rows is needed at any time.
 class RowWalk {
  public:
-  /// The stack positions of a row and of its reference.
-  struct Levels {
-    std::uint8_t row;
-    std::uint8_t reference;
-  };
-
   explicit RowWalk(const PackedRows& rows);
 
   // Both visit each row once, with the elements of their first argument in place of the patch targets.
@@ -39,22 +42,19 @@ class RowWalk {
   void visit_indexes(std::span<const std::uint32_t> patch_indexes, WindowVisitor<std::uint32_t> visit) const;
 
   const PackedRows& get_rows() const { return rows_; }
-  std::span<const std::uint16_t> get_order() const { return order_; }
-  /// In the order of get_order.
-  std::span<const Levels> get_levels() const { return levels_; }
+  std::span<const WalkStep> get_steps() const { return steps_; }
 
  private:
   const PackedRows& rows_;
-  Buffer<std::uint16_t> order_;
-  Buffer<Levels> levels_;
+  Buffer<WalkStep> steps_;
 };
 
 /// Sets `states` to `first_state` plus each row offset of `window`.
 inline void list_window_states(const RowWindow<StateId>& window, StateId first_state,
                                Buffer<StateId>& states) {
-  states.resize(window.rows.size());
+  states.resize(window.steps.size());
   for (std::size_t index = 0; index < states.size(); ++index)
-    states[index] = first_state + window.rows[index];
+    states[index] = first_state + window.steps[index].row;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
