@@ -61,10 +61,9 @@ MUTATIONS = {
     "no_stall_reason": Mutation(
         (Edit("src/job/scheduler/decisions.cpp", r"stall_job\(reason,", 'stall_job("",'),),
         "stalled_job", frozenset({"stall_reason"})),
-    "unrestored_history": Mutation(
-        (Edit("src/refine/hashing/hash_rounds.cpp", r"extend_history\(history, get_digit.*",
-              "history + round + 0 * word;"),),
-        "hash1", frozenset({"no_failure", "result_fields"}), frozenset({"download_bytes"})),
+    "unrestored_records": Mutation(
+        (Edit("src/refine/rounds/round_log.cpp", r"recorder\.restore_records\(", "(void)recorder, (void)("),),
+        "closure1", frozenset({"no_failure", "result_fields"}), frozenset({"download_bytes"})),
 }
 
 

@@ -10,7 +10,7 @@ from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, get_
 
 # The longest come first.
 SEEDS = ("unequal1", "checkpoint3", "frequent2", "zone1", "tenth1", "adjacent1", "spill6", "renumber4",
-         "relay5", "steal2", "batch2", "phase1", "hash1", "burst1", "long6", "disk1", "memory1", "1", "11",
+         "relay5", "steal2", "sweep2", "phase1", "closure1", "burst1", "long6", "disk1", "memory1", "1", "11",
          "replace1")
 UPGRADE_SEED = "upgrade1"
 MAX_LIGHT_NODE_COUNT = 7
@@ -18,8 +18,8 @@ EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1, "tolerated_reboot_overlap":
 # Without these, the schedule has missed its purpose.
 REQUIRED_COVERAGE = {
     "interrupted_output": ["epochs interrupted in output"],
-    "hash1": ["epochs interrupted in step `hashing`"],
-    "interrupted_batch": ["trigger round_batch"],  # A batch may end before the fault takes effect.
+    "closure1": ["epochs interrupted in step `solving a closure`"],
+    "interrupted_split": ["trigger sweep_split"],  # A split may end before the fault takes effect.
     "jumps_and_priorities": ["trigger jump"],
     "interrupted_renumbering": ["trigger renumbering", "trigger restoration"],
     "damaged_scratch": ["recoveries from damaged scratch files", "trigger stolen_task"],

@@ -13,10 +13,11 @@ from .testbed import HISTORY_FILE, TRACE_DIRECTORY_NAME
 ENGINE_PHASES = ("reachability", "index", "rounds", "output", "verification")
 # These need ClusterOptions.writes_traces.
 TRACE_PATTERNS = {
-    "hash_rounds": ",hashing$",
-    "second_hash_pass": ",rounds,8,.*,hashing$",
+    "closure": ",solving a closure$",
+    "late_closure": ",rounds,([5-9]|[1-9][0-9]),.*,solving a closure$",
+    "path_hash": ",path hash$",
     "tenth_round": ",rounds,10,",
-    "round_batch": ",round batch$",
+    "sweep_split": ",splitting blocks$",
     "jump": ",jump",
     "jump_values": ",jump$",
     "row_shuffle": ",shuffling rows$",

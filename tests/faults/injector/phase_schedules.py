@@ -1,4 +1,4 @@
-"""Schedules that interrupt the steps within a phase, such as jumps, round batches and stolen tasks."""
+"""Schedules that interrupt the steps within a phase, such as jumps, closures and stolen tasks."""
 
 import random
 
@@ -19,18 +19,18 @@ PHASE_WORKLOADS = (
 )
 # Each trigger has the longest delay, in seconds, that usually stays within its step.
 PHASE_TRIGGERS = (("jump", 0.3), ("jump", 0.3), ("reachability", 1), ("output", 0.1), ("verification", 0.4))
-HASH_WORKLOAD = "ids --states 8400000 --symbols 4 --reduction 4"
-HASH_TRIGGERS = (("hash_rounds", 0.6), ("commit", 0), ("round_batch", 0.01), ("output", 0.5),
-                 ("verification", 2))
-# Round batches follow hash rounds in the first, and precede a jump in the second.
-BATCH_WORKLOADS = (HASH_WORKLOAD, "mixed --states 8400000 --symbols 4 --depth 3000")
-BATCH_TRIGGERS = (("round_batch", 0), ("round_batch", 0.01), ("round_batch", 1), ("jump", 2))
+CLOSURE_WORKLOAD = "ids --states 8400000 --symbols 4 --reduction 4"
+CLOSURE_TRIGGERS = (("closure", 0.6), ("commit", 0), ("sweep_split", 0.01), ("output", 0.5),
+                    ("verification", 2))
+# The second is deep.
+SWEEP_WORKLOADS = (CLOSURE_WORKLOAD, "mixed --states 8400000 --symbols 4 --depth 3000")
+SWEEP_TRIGGERS = (("sweep_split", 0), ("sweep_split", 0.01), ("sweep_split", 1), ("path_hash", 2))
 RENUMBERED_WORKLOAD = "ids --states 4200000 --symbols 16 --reduction 1000 --numbering hashed"
 LARGE_RENUMBERED_WORKLOAD = "ids --states 4200000 --symbols 20 --reduction 2 --numbering hashed"
 RENUMBERING_TRIGGERS = (("row_shuffle", 0.05), ("renumbering", 0.1), ("index", 0), ("restoration", 0.3),
                         ("renumbering_check", 0.2))
 CHECKPOINT_TRIGGERS = ((PHASE_WORKLOADS[1], ("index", "jump")),
-                       (HASH_WORKLOAD, ("second_hash_pass", "round_batch")),
+                       (CLOSURE_WORKLOAD, ("late_closure", "sweep_split")),
                        (RENUMBERED_WORKLOAD, ("index", "restoration", "renumbering_check")))
 TRACED_CLUSTER = ClusterOptions(writes_traces=True)
 LARGE_TRACED_CLUSTER = ClusterOptions(memory_limits_mib=(4096,), writes_traces=True)
@@ -46,11 +46,11 @@ OUTPUT_SCHEDULE = Schedule(
                  for fault, role, delay in (("kill", "committer", 0), ("kill", "worker", 0.02),
                                             ("power_loss", "committer", 0), ("kill", "committer", 0.05))),
     workloads=PHASE_WORKLOADS[-1:], cluster_options=TRACED_CLUSTER, trigger_timeout_seconds=60)
-BATCH_SCHEDULE = Schedule(
-    16, 3, tuple(FaultStep(fault, "one", role, "round_batch", delay_seconds=delay)
+SPLIT_SCHEDULE = Schedule(
+    16, 3, tuple(FaultStep(fault, "one", role, "sweep_split", delay_seconds=delay)
                  for fault, role, delay in (("kill", "committer", 0), ("kill", "committer", 0.2),
                                             ("power_loss", "committer", 1))),
-    workloads=(HASH_WORKLOAD,), cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
+    workloads=(CLOSURE_WORKLOAD,), cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
 
 
 def generate_step(generator: random.Random, trigger: str, max_delay_seconds: float) -> FaultStep:
@@ -68,19 +68,19 @@ def generate_phase_schedule(seed: int) -> Schedule:
                     max_priority=generator.choice((0, 2)), trigger_timeout_seconds=30)
 
 
-def generate_hash_schedule(seed: int) -> Schedule:
+def generate_closure_schedule(seed: int) -> Schedule:
     generator = random.Random(seed)
-    steps = (FaultStep("kill", "one", "committer", "hash_rounds"),
-             FaultStep("kill", "one", "committer", "second_hash_pass"),
-             *(generate_step(generator, *trigger) for trigger in generator.sample(HASH_TRIGGERS, 3)))
-    return Schedule(seed, generator.choice((3, 4)), steps, workloads=(HASH_WORKLOAD,),
+    steps = (FaultStep("kill", "one", "committer", "closure"),
+             FaultStep("kill", "one", "committer", "late_closure"),
+             *(generate_step(generator, *trigger) for trigger in generator.sample(CLOSURE_TRIGGERS, 3)))
+    return Schedule(seed, generator.choice((3, 4)), steps, workloads=(CLOSURE_WORKLOAD,),
                     cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
 
 
-def generate_batch_schedule(seed: int) -> Schedule:
+def generate_sweep_schedule(seed: int) -> Schedule:
     generator = random.Random(seed)
-    steps = tuple(generate_step(generator, *generator.choice(BATCH_TRIGGERS)) for _ in range(6))
-    return Schedule(seed, generator.choice((3, 4)), steps, workloads=BATCH_WORKLOADS,
+    steps = tuple(generate_step(generator, *generator.choice(SWEEP_TRIGGERS)) for _ in range(6))
+    return Schedule(seed, generator.choice((3, 4)), steps, workloads=SWEEP_WORKLOADS,
                     cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
 
 
@@ -119,7 +119,7 @@ def generate_checkpoint_schedule(seed: int) -> Schedule:
 def generate_frequent_schedule(seed: int) -> Schedule:
     """Jobs must complete although kills come faster than their longest steps end."""
     generator = random.Random(seed)
-    workloads = (BATCH_WORKLOADS[1], LARGE_RENUMBERED_WORKLOAD, PHASE_WORKLOADS[1], HASH_WORKLOAD)
+    workloads = (SWEEP_WORKLOADS[1], LARGE_RENUMBERED_WORKLOAD, PHASE_WORKLOADS[1], CLOSURE_WORKLOAD)
     return Schedule(seed, generator.choice((4, 5)),
                     (FaultStep("rolling_kills", "all", generator.choice(ROLES), "load", 60, True),),
                     workloads=(workloads[seed % len(workloads)],), cluster_options=LARGE_TRACED_CLUSTER)

@@ -10,9 +10,9 @@ from .cluster_schedules import (ADJACENT_FAULTS, SCATTERED_FAULTS, generate_disk
                                 generate_replacement_schedule, generate_unequal_schedule,
                                 generate_upgrade_schedule)
 from .long_schedule import generate_long_schedule
-from .phase_schedules import (BATCH_SCHEDULE, JUMP_SCHEDULE, OUTPUT_SCHEDULE, RENUMBERING_SCHEDULE,
-                              generate_batch_schedule, generate_checkpoint_schedule,
-                              generate_frequent_schedule, generate_hash_schedule, generate_phase_schedule,
+from .phase_schedules import (SPLIT_SCHEDULE, JUMP_SCHEDULE, OUTPUT_SCHEDULE, RENUMBERING_SCHEDULE,
+                              generate_sweep_schedule, generate_checkpoint_schedule,
+                              generate_frequent_schedule, generate_closure_schedule, generate_phase_schedule,
                               generate_renumbering_schedule, generate_stealing_schedule)
 from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
 from .schedule import FaultStep, GrowthStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
@@ -21,9 +21,9 @@ from .testbed import ClusterOptions
 
 GENERATORS_BY_PREFIX: dict[str, Callable[[int], Schedule]] = {
     "": generate_schedule, "burst": generate_burst, "relay": generate_relay_schedule,
-    "long": generate_long_schedule, "phase": generate_phase_schedule, "hash": generate_hash_schedule,
+    "long": generate_long_schedule, "phase": generate_phase_schedule, "closure": generate_closure_schedule,
     "memory": generate_memory_schedule, "upgrade": generate_upgrade_schedule,
-    "batch": generate_batch_schedule, "renumber": generate_renumbering_schedule,
+    "sweep": generate_sweep_schedule, "renumber": generate_renumbering_schedule,
     "steal": generate_stealing_schedule, "frequent": generate_frequent_schedule,
     "spill": generate_spill_schedule, "unequal": generate_unequal_schedule,
     "disk": generate_disk_schedule, "checkpoint": generate_checkpoint_schedule,
@@ -73,7 +73,7 @@ NAMED_SCHEDULES = {
     "interrupted_renumbering": RENUMBERING_SCHEDULE,
     "damaged_scratch": SCRATCH_SCHEDULE,
     "interrupted_output": OUTPUT_SCHEDULE,
-    "interrupted_batch": BATCH_SCHEDULE,
+    "interrupted_split": SPLIT_SCHEDULE,
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
                                          FaultStep("kill", "one", "worker", "commit", 0, True)),
                                   starts_jobs_during_repair=True),
