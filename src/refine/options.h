@@ -24,7 +24,7 @@ struct RefineOptions {
   std::uint32_t rounds_per_jump = 1024;
   RenumberingMode renumbering_mode = RenumberingMode::kAutomatic;
   /// Smaller inputs take index rounds from the start: on few machines, their narrow rounds cost little.
-  std::uint64_t min_swept_state_count = UINT64_MAX;
+  std::uint64_t min_swept_state_count = 1U << 23;
   /// Index rounds follow this many sweep rounds. Each adds at most one level to kMaxLineageDepth.
   std::uint32_t max_sweep_round_count = 64;
   RegionOptions regions;
