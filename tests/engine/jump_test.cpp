@@ -203,8 +203,10 @@ TEST(Jumps, ContinueFromSavedDepthsAndValues) {
   undisturbed.run_epoch(kEagerOptions);
   std::uint64_t partial_depth_count = 0;
   std::uint64_t value_count = 0;
-  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
     SimulatedJob job(input, kRankCount, seed);
+    // The operation limits alone may all miss the solver.
+    if (seed == 4) job.schedule_commit_crashes(undisturbed.get_checkpoint().quotient.rules.at(0).round);
     for (std::uint64_t limit = 40; !job.run_epoch(kEagerOptions, limit); limit += 4) {
       const JumpProgress& progress = job.get_checkpoint().jump_progress;
       partial_depth_count += !progress.depths.empty() && progress.has_exact_depths == 0;

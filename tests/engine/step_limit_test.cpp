@@ -34,7 +34,7 @@ TEST(StepLimitTest, CyclicParentsFailTheAttemptOnEveryRank) {
     try {
       carry_depths(
           context, parents, Buffer<std::uint32_t>(parents.size(), 0), [](LocalIndex, std::uint32_t) {},
-          SavedLinks(context, LinkKind::kExactDepths, /*is_resumed=*/false));
+          /*is_resumed=*/false);
     } catch (const VerificationError& error) {
       errors[shard.rank] = error.what();
     }

@@ -141,8 +141,7 @@ class ExactDepths {
       // Saved links must have been made from the saved parents and depths.
       if (is_resumed_ && has_unsaved_steps) save_progress();
       carry_depths(context_, forest_.parents, forest_.depths,
-                   std::bind_front(&ExactDepths::lower_depth, this),
-                   SavedLinks(context_, LinkKind::kExactDepths, is_resumed_));
+                   std::bind_front(&ExactDepths::lower_depth, this), is_resumed_);
       schedule.next_tree_step = schedule.step_count + std::max(min_interval_, schedule.step_count / 4);
       if (is_resumed_) save_progress();
     }
@@ -201,7 +200,7 @@ class ExactDepths {
           lower_depth(index, depth);
           forest_.parents[index] = parents[index];
         },
-        SavedLinks(context_, LinkKind::kExactDepths, /*is_resumed=*/false));
+        /*is_resumed=*/false);
   }
 
   const RefineContext& context_;

@@ -1,6 +1,6 @@
 #include "refine/jumps/relaxation.h"
 
-#include "refine/search/pointer_jumping.h"
+#include "refine/paths/saved_links.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -19,6 +19,7 @@ enum Counter { kIsBusy, kOfferCount, kIsSaveDue };
 
 /// `value` is the greatest that the states of the path offer to its first one.
 struct ValueLink {
+  bool is_final() const { return next == kNoState; }
   void append_path(const ValueLink& suffix) {
     if (get_high(suffix.value) >= length)
       value = std::max(value, suffix.value - pack_pair(narrow_cast(length), 0));
@@ -106,7 +107,7 @@ void Relaxation::follow_forest(std::span<const StateId> parents) {
   if (queue_.empty()) queue_ = {};
   Buffer<ValueLink> links(values_.size());
   for (LocalIndex index{}; index < links.size(); ++index) links[index] = {parents[index], 1, values_[index]};
-  follow_acyclic_paths(context_, links);
+  follow_paths(context_, links);
   for (LocalIndex index{}; index < links.size(); ++index) raise_value(index, links[index].value);
 }
 

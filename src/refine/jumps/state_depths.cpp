@@ -1,14 +1,15 @@
 #include "refine/jumps/state_depths.h"
 
+#include "refine/paths/saved_links.h"
 #include "refine/search/depth_search.h"
 #include "refine/search/parents.h"
-#include "refine/search/pointer_jumping.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// `depth` is the least that the states of the path offer to its first one.
 struct DepthLink {
+  bool is_final() const { return next == kNoState; }
   void append_path(const DepthLink& suffix) {
     depth = static_cast<SearchDepth>(std::min<DoubleId>(depth, DoubleId{suffix.depth} + length));
     next = suffix.next;
@@ -30,16 +31,14 @@ bool has_ascending_tree(const RefineContext& context) {
 
 void carry_depths(const RefineContext& context, std::span<const StateId> parents,
                   std::span<const SearchDepth> depths,
-                  absl::FunctionRef<void(LocalIndex, SearchDepth depth)> lower_depth,
-                  SavedLinks saved_links) {
+                  absl::FunctionRef<void(LocalIndex, SearchDepth depth)> lower_depth, bool is_resumed) {
   const auto make_links = [&] {
     Buffer<DepthLink> links(parents.size());
     for (LocalIndex index{}; index < links.size(); ++index) links[index] = {parents[index], 1, depths[index]};
     return links;
   };
-  const Buffer<DepthLink> links = saved_links.resume_links<DepthLink>(
-      make_links,
-      [&](Buffer<DepthLink>& unfinished) { follow_acyclic_paths(context, unfinished, &saved_links); });
+  const Buffer<DepthLink> links =
+      follow_saved_paths<DepthLink>(context, LinkKind::kExactDepths, is_resumed, make_links);
   for (LocalIndex index{}; index < links.size(); ++index) {
     if (links[index].depth < depths[index]) lower_depth(index, links[index].depth);
   }

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "refine/context.h"
 #include "refine/jumps/jump_scope.h"
-#include "refine/search/saved_links.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -22,6 +22,6 @@ bool has_ascending_tree(const RefineContext& context);
 /// each state whose depth that lowers.
 void carry_depths(const RefineContext& context, std::span<const StateId> parents,
                   std::span<const SearchDepth> depths,
-                  absl::FunctionRef<void(LocalIndex, SearchDepth depth)> lower_depth, SavedLinks saved_links);
+                  absl::FunctionRef<void(LocalIndex, SearchDepth depth)> lower_depth, bool is_resumed);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -7,14 +7,13 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Extends each link until it leaves this rank. Returns the number of links that are not final.
+/// Extends each link until it leaves this rank.
 template <PathLink Link>
-std::size_t follow_local_paths(const NodeLayout& layout, Buffer<Link>& links) {
+void follow_local_paths(const NodeLayout& layout, Buffer<Link>& links) {
   const Rank rank = layout.get_shard().rank;
   Bitmap is_visited(links.size());
   Bitmap is_finished(links.size());
   Buffer<LocalIndex> path;
-  std::size_t unfinished_count = 0;
   for (LocalIndex first{}; first < links.size(); ++first) {
     LocalIndex index = first;
     while (!is_visited.test_bit(index)) {
@@ -38,9 +37,7 @@ std::size_t follow_local_paths(const NodeLayout& layout, Buffer<Link>& links) {
       index = path.back();
       is_finished.set_bit(index);
     }
-    unfinished_count += links[first].is_final() ? 0 : 1;
   }
-  return unfinished_count;
 }
 
 /// Appends `suffix` to the link of the node `index`, and closes a cycle through that node.

@@ -11,9 +11,6 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Runs one step of follow_paths_in_place by calling its argument, which returns whether any link changed.
-using StepRunner = absl::FunctionRef<bool(absl::FunctionRef<bool()>)>;
-
 /// Contraction leads to the nodes of a pseudo-random sample. That consists of runs of IDs, so that parallel
 /// chains of a breadth-first numbering keep ascending links, which compress well.
 inline bool is_sampled_node(StateId node) {
@@ -23,14 +20,15 @@ inline bool is_sampled_node(StateId node) {
 }
 
 /// Collective. Like follow_paths, in up to 4 times its exchanges. It needs no memory beyond a slice, and all
-/// its progress is in `links`, so that `run_step` can save it.
+/// its progress is in `links`, so that `finish_step` can save it after each step that has changed a link.
 template <PathLink Link>
 void follow_paths_in_place(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links,
-                           StepRunner run_step) {
+                           absl::FunctionRef<void()> finish_step) {
   const auto run_steps = [&](auto continues, std::uint64_t max_step_count) {
-    for (std::uint64_t step_count = 1;
-         run_step([&] { return contract_links(layout, limits, links, continues) != 0; }); ++step_count)
+    for (std::uint64_t step_count = 1; contract_links(layout, limits, links, continues) != 0; ++step_count) {
       check_step_count("pointer jumping", step_count, max_step_count);
+      finish_step();
+    }
   };
   follow_local_paths(layout, links);
   if constexpr (CyclicPathLink<Link>) {
@@ -104,20 +102,13 @@ template <PathLink Link>
 void follow_paths(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links) {
   /// Leave (15/16)^64 of the links of a long chain short of a sampled node.
   constexpr unsigned kMaxContractionStepCount = 6;
-  /// Up to this load, the links often lead to few nodes without a contraction.
-  constexpr std::uint64_t kMaxDirectLoad = 2;
-  const std::uint64_t load =
-      find_max_summary(exchange_summaries(layout.get_shard().communicator,
-                                          {limits.compute_load(follow_local_paths(layout, links))}),
-                       0);
-  if (load == 0 || (load <= kMaxDirectLoad && try_follow_target_paths(layout, limits, links))) return;
+  follow_local_paths(layout, links);
   const auto is_unsampled = [](LocalIndex, StateId next) { return !is_sampled_node(next); };
   for (unsigned step = 0; step < kMaxContractionStepCount; ++step) {
     if (contract_links(layout, limits, links, is_unsampled) <= 1) break;
   }
-  if (try_follow_target_paths(layout, limits, links)) return;
-  // Many short cycles have no sampled node.
-  follow_paths_in_place(layout, limits, links, [](absl::FunctionRef<bool()> step) { return step(); });
+  // The rare failure is for many short cycles without a sampled node.
+  if (!try_follow_target_paths(layout, limits, links)) follow_paths_in_place(layout, limits, links, [] {});
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -95,8 +95,14 @@ Buffer<HashLink> PathHash::make_links(TargetNodes& nodes) const {
 Buffer<std::uint64_t> PathHash::fetch_values(const PathLimits& limits, ValueVisitor visit_value) const {
   TargetNodes nodes(shard_, limits, request_targets(), shard_.local_state_count, narrow_cast(lanes_.size()));
   Buffer<HashLink> links = make_links(nodes);
-  if (nodes.get_load() == 1) follow_few_paths(nodes.get_layout(), limits, links);
-  if (nodes.get_load() > 1) follow_paths(nodes.get_layout(), limits, links);
+  // Up to this load, the nodes often lead to few others without a contraction.
+  constexpr std::uint64_t kMaxDirectLoad = 3;
+  if (nodes.get_load() <= 1) {
+    follow_few_paths(nodes.get_layout(), limits, links);
+  } else if (nodes.get_load() > kMaxDirectLoad ||
+             !try_follow_target_paths(nodes.get_layout(), limits, links)) {
+    follow_paths(nodes.get_layout(), limits, links);
+  }
   Buffer<std::uint64_t> values;
   values.reserve(links.size());
   for (const HashLink& link : std::exchange(links, {})) values.push_back(link.sum);

@@ -1,8 +1,9 @@
 #include "refine/reachability/forest_shortcut.h"
 
 #include "base/sort.h"
+#include "refine/paths/saved_links.h"
+#include "refine/search/batches.h"
 #include "refine/search/parents.h"
-#include "refine/search/pointer_jumping.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -44,6 +45,7 @@ Buffer<std::uint32_t> sample_in_degrees(const RefineContext& context, const Forw
 /// `root` is the state of highest priority on the path, and `distance` that of its first occurrence. So a
 /// state that is no root has the root of its parent, at a distance greater by 1, also on a cycle.
 struct RootLink {
+  bool is_final() const { return next == kNoState; }
   void append_path(const RootLink& suffix) {
     // A path on which a state occurs twice has passed all ancestors.
     next = suffix.root == root ? kNoState : StateId{suffix.next};
@@ -90,7 +92,7 @@ ForestShortcut::ForestShortcut(const RefineContext& context, DepthSearch& search
                        ? RootLink{kNoState, 0, state, kVisitedInDegree, 0}
                        : RootLink{graph.parents[index], 1, state, get_bit_width(graph.in_degrees[index]), 0};
   }
-  follow_acyclic_paths(context, links);
+  follow_paths(context, links);
 
   distances_.resize(links.size());
   members_.reserve(std::ranges::count_if(links, &RootLink::distance));
