@@ -3,8 +3,8 @@
 //   1. A closure writes `values`, or a path hash returns a term for each state, or neither runs.
 //   2. The sweep makes a key for each touched state.
 //   3. The split writes `blocks`, `parent_blocks`, `source_radii` and the local `child_indexes`.
-//   4. The certificate and the votes read the outcome. `values` and the ghosts are still those of step 1.
-//   5. The child indexes travel to the ghosts.
+//   4. The certificate and the votes read the outcome. The ghosts are still those of step 1.
+//   5. The child indexes travel to the ghosts, and the sources of an expected closure to the regions.
 //
 // A recovery restores everything except `values` and the flags in kRoundFlags, so a step may carry nothing
 // else from one round to the next.
@@ -25,6 +25,8 @@ enum StateFlag : std::uint8_t {
   kHasRisen = 8,
   /// Set by the split: the round before this one renumbered the state.
   kWasRenumbered = 16,
+  kIsKnownAlone = 32,      ///< A closure of this epoch has told the state's region of kIsAlone.
+  kHasClosureRecord = 64,  ///< Temporary, within a closure.
 };
 
 /// Cleared before step 1.
@@ -43,7 +45,7 @@ struct SweepStates {
   /// If the last split renumbered a state, the least radius of the members of its block. Otherwise 0.
   IndexedBuffer<LocalIndex, Radius> source_radii;
   /// The solution of the distance equation, including the sources. The closure allocates it. Empty in a round
-  /// without a closure.
+  /// without a closure, and in steps 3 and 4.
   IndexedBuffer<LocalIndex, ClosureValue> values;
 };
 

@@ -1,4 +1,4 @@
-set(sources regions_test.cpp)
+set(sources closure_test.cpp)
 dfamin_add_test(closure SOURCES ${sources} LIBRARIES dfamin_refine)
 dfamin_add_test(id64_closure SOURCES ${sources} LIBRARIES dfamin_refine)
 target_compile_definitions(id64_closure_test PRIVATE DFAMIN_ID_BITS=64)

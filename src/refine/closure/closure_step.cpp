@@ -8,29 +8,60 @@ std::uint64_t widen_value(ClosureValue value) {
   return get_length(value) * kDistanceLengthUnit + value % kLengthUnit;
 }
 
+/// Calls `visit(index)` for each index below `count` for which `is_selected(index)` holds. Both few and many
+/// selected indexes cost no mispredicted branches.
+void for_each_selected(std::size_t count, auto is_selected, auto visit) {
+  constexpr std::size_t kBatchSize = 256;
+  std::array<std::uint8_t, kBatchSize> selections{};
+  std::array<std::uint8_t, kBatchSize> offsets{};
+  for (std::size_t first = 0; first < count; first += kBatchSize) {
+    const std::size_t size = std::min(kBatchSize, count - first);
+    std::uint8_t has_selection = 0;
+    for (std::size_t offset = 0; offset < size; ++offset)
+      has_selection |= selections[offset] = is_selected(first + offset) ? 1 : 0;
+    if (has_selection == 0) continue;
+    std::size_t selected_count = 0;
+    for (std::size_t offset = 0; offset < size; selected_count += selections[offset++])
+      offsets[selected_count] = static_cast<std::uint8_t>(offset);
+    for (const std::uint8_t offset : std::span(offsets).first(selected_count))
+      visit(LocalIndex(first + offset));
+  }
+}
+
+void for_each_source(const SweepStates& states, auto visit) {
+  for_each_selected(
+      states.source_radii.size(),
+      [radii = states.source_radii.data()](std::size_t index) { return radii[index] >= kMinSourceRadius; },
+      visit);
+}
+
+std::span<ClosureValue> write_sources(SweepStates& states) {
+  states.values.assign(states.blocks.size(), 0);
+  for_each_source(states, [&](LocalIndex index) {
+    states.values[index] = make_source_value(states.blocks[index], states.source_radii[index]);
+  });
+  return states.values;
+}
+
 }  // namespace
 
-LocalCount run_closure_step(Regions& regions, SweepStates& states, CertificateRecorder& recorder) {
+ClosureStep::ClosureStep(Regions& regions, SweepStates& states)
+    : states_(states), closure_(regions, write_sources(states), states.flags) {}
+
+LocalCount ClosureStep::run_step(CertificateRecorder& recorder) {
   recorder.start_round(JumpRule::kDistance);
-  const std::size_t state_count = states.blocks.size();
-  Bitmap singletons(state_count);
-  states.values.assign(state_count, 0);
-  for (LocalIndex index{}; index < state_count; ++index) {
-    singletons.get_word(index / Bitmap::kWordBits) |= std::uint64_t{states.is_alone(index)}
-                                                      << index % Bitmap::kWordBits;
-    if (states.source_radii[index] < kMinSourceRadius) continue;
-    states.values[index] = make_source_value(states.blocks[index], states.source_radii[index]);
-    recorder.add_record(RecordKind::kSource, states.blocks[index], widen_value(states.values[index]));
-  }
-  const Bitmap has_risen = regions.solve_closure(states.values, singletons);
-  LocalCount risen_count = 0;
-  if (state_count == 0) return 0;
-  has_risen.for_each_set_bit(0, state_count, [&](std::size_t bit) {
-    const LocalIndex index(bit);
-    states.flags[index] |= kHasRisen;
-    recorder.stage_value(index, widen_value(states.values[index]));
-    ++risen_count;
+  for_each_source(states_, [&](LocalIndex index) {
+    recorder.add_record(RecordKind::kSource, states_.blocks[index], widen_value(states_.values[index]));
   });
+  closure_.solve_equation();
+  LocalCount risen_count = 0;
+  for_each_selected(
+      states_.flags.size(),
+      [flags = states_.flags.data()](std::size_t index) { return (flags[index] & kHasRisen) != 0; },
+      [&](LocalIndex index) {
+        recorder.stage_value(index, widen_value(states_.values[index]));
+        ++risen_count;
+      });
   return risen_count;
 }
 

@@ -1,14 +1,29 @@
 #pragma once
 
 #include "refine/certificate/certificate_recorder.h"
-#include "refine/closure/regions.h"
+#include "refine/closure/closure.h"
 #include "refine/sweep_states.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Collective. The closure of a sweep round, whose sources are the blocks that the last round created. Sets
-/// `states.values` and kHasRisen, and gives `recorder` the round's records. Returns the number of local
-/// states whose values rose.
-LocalCount run_closure_step(Regions& regions, SweepStates& states, CertificateRecorder& recorder);
+/// The closure of a sweep round, whose sources are the blocks that the last split created.
+class ClosureStep {
+ public:
+  /// Sets `states.values` to the sources.
+  ClosureStep(Regions& regions, SweepStates& states);
+
+  /// See Closure::send_sources_with.
+  void send_sources_with(Outbox<std::byte>& messages, MessageExchange exchange_messages) {
+    closure_.send_sources_with(messages, exchange_messages);
+  }
+
+  /// Collective. Sets `states.values` and kHasRisen, and gives `recorder` the round's records. Returns the
+  /// number of local states whose values rose.
+  LocalCount run_step(CertificateRecorder& recorder);
+
+ private:
+  SweepStates& states_;
+  Closure closure_;
+};
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

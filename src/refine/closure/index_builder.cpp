@@ -9,6 +9,9 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
+/// A closure whose every state is a source sends about this much.
+constexpr std::uint64_t kSourceBytesPerState = 4;
+
 /// The key of a packet is `slice * kPacketKindCount + kind`.
 enum PacketKind : std::uint32_t {
   kMemberEdges,  ///< Records of type EdgeRecord.
@@ -251,7 +254,8 @@ void build_units(const SweepGraph& graph, Buffer<RegionId> regions, RegionIndex&
     for (std::uint32_t unit = 0; unit < layout.get_slices_per_rank(); ++unit)
       index.add_unit(builder.build_slice(unit));
   }
-  exchange.finish_sending();
+  const bool is_short = index.buffer_bytes < kSourceBytesPerState * index.shard.local_state_count;
+  index.buffers_all_sources = exchange.finish_sending(is_short ? 1 : 0) == 0;
   RegionBuilder builder(layout);
   for (std::uint32_t unit = layout.get_slices_per_rank(); unit < layout.get_unit_count(); ++unit)
     index.add_unit(builder.build_region(exchange, unit));

@@ -1,6 +1,7 @@
 // The stored form of the units of region_layout.h.
 #pragma once
 
+#include "refine/bitmap.h"
 #include "refine/closure/propagation.h"
 #include "refine/closure/unit_exchange.h"
 
@@ -83,6 +84,10 @@ struct RegionIndex {
   const Shard& shard;
   RegionLayout layout;
   std::uint64_t buffer_bytes;  ///< For each kind of temporary data.
+  /// Whether `buffer_bytes` holds the sources of a closure on all ranks.
+  bool buffers_all_sources = false;
+  /// By unit and node, once the unit has had a packet: the states with kIsKnownAlone.
+  std::vector<std::optional<Bitmap>> singleton_nodes{layout.get_unit_count()};
 
  private:
   template <typename View>

@@ -1,6 +1,5 @@
 #include "refine/closure/regions.h"
 
-#include "refine/closure/closure_solver.h"
 #include "refine/closure/cold_states.h"
 #include "refine/closure/index_builder.h"
 #include "refine/closure/radii.h"
@@ -13,7 +12,7 @@ constexpr std::uint64_t kRoundPeakBytesPerState = 56;
 constexpr std::uint64_t kRoundPeakBytesPerGhost = 16;
 /// A closure has the packets of two exchanges, an outbox, its copy in the network, and earlier values.
 constexpr std::uint64_t kBufferCount = 5;
-constexpr std::uint64_t kMinBufferBytesPerState = 2;
+constexpr std::uint64_t kMinBufferBytesPerState = 1;
 
 }  // namespace
 
@@ -43,15 +42,10 @@ Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOption
 
   shard.report_step({"computing radii"});
   radii_ = compute_radii(*index_);
-  known_singletons_ = std::make_unique<KnownSingletons>(*index_);
+  shard.report_step({"preparing the rounds"});
 }
 
 Regions::Regions(Regions&&) noexcept = default;
 Regions::~Regions() = default;
-
-Bitmap Regions::solve_closure(std::span<ClosureValue> values, const Bitmap& singletons) {
-  index_->shard.report_step({"solving a closure"});
-  return solve_equation(*index_, *known_singletons_, values, singletons);
-}
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

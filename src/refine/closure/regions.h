@@ -9,17 +9,15 @@
 #include <memory>
 #include <span>
 
-#include "refine/bitmap.h"
 #include "refine/closure/closure_value.h"
 #include "refine/closure/region_options.h"
 #include "refine/sweep/sweep_graph.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-struct KnownSingletons;
 struct RegionIndex;
 
-/// All arrays and bitmaps are indexed by LocalIndex.
+/// The arrays are indexed by LocalIndex.
 class Regions {
  public:
   /// Collective. Keeps a reference to `shard` only. The rows of unreachable states take part like any other.
@@ -32,15 +30,12 @@ class Regions {
   /// The weight of a state is 2 to this power: about 1 + its predecessors / (4 * their mean).
   std::span<const std::uint8_t> get_weight_exponents() const { return weight_exponents_; }
 
-  /// Collective. `values` has source(x) of each state, whose length must not exceed the radius of x. Replaces
-  /// it by the solution of the equation in closure_value.h, and returns the states whose values rose.
-  /// `singletons` must include the `singletons` of all earlier calls. Nothing else is carried between calls,
-  /// so new Regions give the same solution after a recovery. Throws ScratchError.
-  Bitmap solve_closure(std::span<ClosureValue> values, const Bitmap& singletons);
+  /// For closure/closure.h.
+  RegionIndex& get_index() { return *index_; }
 
  private:
   std::unique_ptr<RegionIndex> index_;
-  std::unique_ptr<KnownSingletons> known_singletons_;
+
   Buffer<Radius> radii_;
   Buffer<std::uint8_t> weight_exponents_;
 };

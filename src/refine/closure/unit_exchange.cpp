@@ -37,8 +37,40 @@ std::vector<Summary> UnitExchange::exchange_packets(const Summary& summary) {
   outbox_bytes_ = 0;
   Delivery<std::byte> delivery = shard_.communicator.exchange_bytes(
       std::exchange(outbox_, Outbox<std::byte>(shard_.rank_count)), 0, {.summary = summary});
+  receive_packets(std::move(delivery.messages));
+  return std::move(delivery.summaries);
+}
+
+// A message that is not empty ends with the packets and their size.
+void UnitExchange::send_with(Outbox<std::byte>& messages, absl::FunctionRef<void()> send_packets,
+                             MessageExchange exchange_messages) {
+  const std::uint64_t buffer_bytes = std::exchange(buffer_bytes_, UINT64_MAX);
+  send_packets();
+  buffer_bytes_ = buffer_bytes;
+  outbox_bytes_ = 0;
+  for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
+    const Bytes packets = std::move(outbox_[rank]);
+    const std::uint32_t size = narrow_cast(packets.size());
+    if (messages[rank].empty() && size == 0) continue;
+    messages[rank].reserve(messages[rank].size() + size + sizeof size);
+    messages[rank].append(packets);
+    messages[rank].append(std::as_bytes(std::span(&size, 1)));
+  }
+  exchange_messages(messages);
+  Outbox<std::byte> packets(shard_.rank_count);
+  for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
+    if (messages[rank].empty()) continue;
+    const std::size_t end = messages[rank].size() - sizeof(std::uint32_t);
+    const auto size = ByteReader(ByteSpan(messages[rank]).subspan(end)).read_value<std::uint32_t>();
+    packets[rank].append(ByteSpan(messages[rank]).subspan(end - size, size));
+    messages[rank].resize(end - size);
+  }
+  receive_packets(std::move(packets));
+}
+
+void UnitExchange::receive_packets(Outbox<std::byte> messages) {
   std::vector<Bytes> unit_packets(inboxes_.size());
-  for (Bytes& message : delivery.messages) {
+  for (Bytes& message : messages) {
     for (ByteReader reader(message); !reader.get_remaining().empty();) {
       const std::uint64_t unit = read_varint(reader);
       if (unit >= inboxes_.size())
@@ -55,7 +87,6 @@ std::vector<Summary> UnitExchange::exchange_packets(const Summary& summary) {
     unit_packets[unit].shrink_to_fit();
     inboxes_[unit].push_back(store_.store_values(std::move(unit_packets[unit])));
   }
-  return std::move(delivery.summaries);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -4,6 +4,7 @@
 #include "base/varint.h"
 #include "refine/closure/region_layout.h"
 #include "refine/split/spill_store.h"
+#include "refine/sweep/ghosts.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -23,6 +24,11 @@ class UnitExchange {
   /// Collective. Returns the sum of `count` over all ranks.
   std::uint64_t finish_sending(std::uint64_t count = 0);
 
+  /// Collective. In place of finish_sending: adds all packets of `send_packets()`, however many, to
+  /// `messages` for the duration of `exchange_messages(messages)`.
+  void send_with(Outbox<std::byte>& messages, absl::FunctionRef<void()> send_packets,
+                 MessageExchange exchange_messages);
+
   bool has_packets(std::uint32_t unit) const { return !inboxes_[unit].empty(); }
 
   /// Calls `visit(key, records)` for each packet to `unit`, with the bytes of its records, and frees it.
@@ -39,6 +45,7 @@ class UnitExchange {
  private:
   void send_bytes(UnitAddress address, std::uint32_t key, ByteSpan bytes);
   std::vector<Summary> exchange_packets(const Summary& summary);
+  void receive_packets(Outbox<std::byte> messages);
 
   const Shard& shard_;
   std::uint64_t buffer_bytes_;

@@ -35,10 +35,19 @@ std::vector<PathLane> RuleSchedule::choose_lanes() const {
 std::optional<RoundRule> RuleSchedule::choose_rule() const {
   if (std::vector<PathLane> lanes = choose_lanes(); !lanes.empty())
     return RoundRule{get_round(), JumpRule::kPathHash, std::move(lanes)};
-  // Bounds the values of all closures by twice the states and the changes, plus those of one closure.
-  const std::uint64_t max_value_count = 2 * (state_count_ + schedule_.change_count);
-  if (get_round() == 0 || is_paused() || schedule_.value_count > max_value_count) return std::nullopt;
+  if (get_round() == 0 || is_paused() || !allows_values()) return std::nullopt;
   return RoundRule{get_round(), JumpRule::kDistance, {}};
+}
+
+// Bounds the values of all closures by twice the states and the changes, plus those of one closure.
+bool RuleSchedule::allows_values() const {
+  return schedule_.value_count <= 2 * (state_count_ + schedule_.change_count);
+}
+
+bool RuleSchedule::expects_closure() const {
+  if (!allows_values()) return false;
+  return !choose_lanes().empty() ||
+         (!is_paused() && get_round() + 1 < std::max(schedule_.next_path_hash_round, kFirstHashRound));
 }
 
 bool RuleSchedule::needs_votes() const {

@@ -24,6 +24,9 @@ class RuleSchedule {
   /// Returns nothing for a plain round.
   std::optional<RoundRule> choose_rule() const;
 
+  /// Predicts whether the next round has a closure, before the totals of this one are known.
+  bool expects_closure() const;
+
   bool needs_votes() const;
   std::span<const std::uint32_t> get_ranking() const { return history_.get_ranking(); }
 
@@ -33,6 +36,7 @@ class RuleSchedule {
  private:
   std::uint32_t get_round() const { return checkpoint_.progress.round; }
   bool is_paused() const { return get_round() < schedule_.closure_pause_end; }
+  bool allows_values() const;
   std::vector<PathLane> choose_lanes() const;
   void finish_path_hash(std::uint64_t new_block_count);
   void end_pause();

@@ -39,6 +39,7 @@ class SweepRounds {
   void run_round() {
     for (std::uint8_t& flags : states_.flags) flags &= ~kRoundFlags;
     const std::optional<RoundRule> rule = has_rules_ ? schedule_.choose_rule() : std::nullopt;
+    if (!rule || rule->rule != JumpRule::kDistance) discard_closure();
     LocalCount risen_count = 0;
     RoundKeys keys;
     if (rounds_.get_round() == 0) {
@@ -50,20 +51,27 @@ class SweepRounds {
       keys = sweep_rows([term = terms.data()](std::size_t index) { return term[index]; });
     } else {
       shard_.report_step({"closure"});
-      risen_count = run_closure_step(regions_, states_, rounds_.recorder);
+      if (!closure_) closure_.emplace(regions_, states_);
+      risen_count = closure_->run_step(rounds_.recorder);
+      closure_.reset();
       keys = sweep_rows([flags = states_.flags.data(), values = states_.values.data()](std::size_t index) {
         return select_value((flags[index] & kHasRisen) != 0, values[index], 0U);
       });
     }
+    states_.values = {};
     const LocalCount change_count = split_blocks(std::move(keys));
     rounds_.finish_records([&](LocalIndex index) { return states_.blocks[index]; });
     if (!rounds_.is_last_round(totals_.new_block_count)) push_child_indexes(change_count, risen_count);
-    states_.values = {};
     rounds_.finish_round(totals_.new_block_count, totals_.renumbered_size);
     if (has_long_rounds()) rounds_.log.flush_rounds();
   }
 
  private:
+  void discard_closure() {
+    closure_.reset();
+    states_.values = {};
+  }
+
   /// Collective. Returns the term of each state.
   Buffer<std::uint64_t> run_path_hash(const std::vector<PathLane>& lanes) {
     shard_.report_step({"path hash"});
@@ -138,8 +146,12 @@ class SweepRounds {
     }
     shard_.report_step({"sending changes"});
     std::vector<Summary> summaries;
-    graph_.get_ghosts().push_values<StateId>(states_.child_indexes, [&](Outbox<std::byte>& messages) {
+    const auto exchange_messages = [&](Outbox<std::byte>& messages) {
       summaries = exchange_with_votes(shard_, messages, {change_count, risen_count}, votes);
+    };
+    graph_.get_ghosts().push_values<StateId>(states_.child_indexes, [&](Outbox<std::byte>& messages) {
+      if (!has_rules_ || !schedule_.expects_closure()) return exchange_messages(messages);
+      closure_.emplace(regions_, states_).send_sources_with(messages, exchange_messages);
     });
     if (!has_rules_) return;
     schedule_.finish_round({totals_.new_block_count, sum_summaries(summaries, kChangeCount),
@@ -157,6 +169,7 @@ class SweepRounds {
   Splitter splitter_;
   bool has_rules_ = context_.options.jump_mode != JumpMode::kOff;
   RuleSchedule schedule_{context_.checkpoint, shard_.shape.state_count};
+  std::optional<ClosureStep> closure_;      ///< Of the next round, if its sources have left with the changes.
   RoundTotals totals_;                      ///< Of the last round.
   Outbox<BlockMemberCount> member_counts_;  ///< Of the last round's new blocks.
 };

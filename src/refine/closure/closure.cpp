@@ -2,9 +2,10 @@
 // then propagate what they have received. The next exchange takes the raised values to the owners of the
 // states, and those of outer nodes also to the regions of which the states are members. No value outlives the
 // radius of its source, so it needs at most kMaxHopCount such hops.
-#include "refine/closure/closure_solver.h"
+#include "refine/closure/closure.h"
 
 #include "refine/closure/radii.h"
+#include "refine/sweep_states.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -35,77 +36,62 @@ struct Hop {
   ClosureValue value;
 };
 
-class ClosureSolver {
+/// Returns whether a state with `value` and `flags` has a record in the first exchange, as kHasClosureRecord.
+std::uint8_t find_record_flag(ClosureValue value, std::uint8_t flags) {
+  return value != 0 || (flags & (kIsAlone | kIsKnownAlone)) == kIsAlone ? kHasClosureRecord : 0;
+}
+
+/// Sets kHasClosureRecord in `chunks`, and returns whether any state has it.
+bool mark_records(std::span<const Chunk> chunks, const ClosureValue* values, std::uint8_t* flags) {
+  std::uint8_t all_flags = 0;
+  for (const Chunk& chunk : chunks) {
+    for (std::size_t index = chunk.first_index, end = index + chunk.state_count; index < end; ++index)
+      all_flags |= flags[index] =
+          (flags[index] & ~kHasClosureRecord) | find_record_flag(values[index], flags[index]);
+  }
+  return (all_flags & kHasClosureRecord) != 0;
+}
+
+/// `states` are those of the run of `records`.
+void raise_values(const LocalIndex* states, std::span<const ValueRecord> records, ClosureValue* values,
+                  std::uint8_t* flags) {
+  for (const ValueRecord& record : records) {
+    const LocalIndex state = states[record.position];
+    const ClosureValue old_value = values[state];
+    const ClosureValue value = select_value((flags[state] & kIsAlone) != 0, 0U, record.get_value());
+    values[state] = std::max(old_value, value);
+    flags[state] |= value > old_value ? kHasRisen : 0;
+  }
+}
+
+class PassRunner {
  public:
-  ClosureSolver(const RegionIndex& index, KnownSingletons& known_singletons, std::span<ClosureValue> values,
-                const Bitmap& singletons)
+  PassRunner(RegionIndex& index, std::span<ClosureValue> values, std::span<std::uint8_t> flags)
       : index_(index),
         layout_(index.layout),
-        known_singletons_(known_singletons),
         state_values_(values),
-        singletons_(singletons),
-        raised_states_(values.size()),
-
+        flags_(flags),
         earlier_values_(layout_.get_unit_count()) {}
 
-  Bitmap run_passes() && {
-    std::array exchanges{index_.start_exchange(), index_.start_exchange()};
-    std::uint64_t seed_count = exchanges[0].finish_sending(send_sources(exchanges[0]));
-    for (unsigned pass = 0; seed_count != 0; ++pass) {
-      if (pass > kMaxHopCount)
-        throw CorruptDataError("a closure value has outlived the radius of its source");
-      UnitExchange& incoming = exchanges[pass % 2];
-      UnitExchange& outgoing = exchanges[1 - pass % 2];
+  /// Collective.
+  void run_passes(UnitExchange& sources) {
+    UnitExchange results = index_.start_exchange();
+    for (unsigned pass = 0; pass <= kMaxHopCount; ++pass) {
+      UnitExchange& incoming = pass % 2 == 0 ? sources : results;
+      UnitExchange& outgoing = pass % 2 == 0 ? results : sources;
       std::uint64_t hop_count = 0;
       index_.visit_regions([&](std::uint32_t unit) { return incoming.has_packets(unit); },
                            [&](std::uint32_t unit, const Region& region) {
                              hop_count += solve_region(unit, region, pass, incoming, outgoing);
                            });
-      seed_count = outgoing.finish_sending(hop_count);
+      hop_count = outgoing.finish_sending(hop_count);
       receive_results(outgoing);
+      if (hop_count == 0) return;
     }
-    return std::move(raised_states_);
+    throw CorruptDataError("a closure value has outlived the radius of its source");
   }
 
  private:
-  /// Returns the number of records.
-  std::uint64_t send_sources(UnitExchange& exchange) {
-    Buffer<std::uint8_t> has_record(state_values_.size());
-    for (std::size_t state = 0; state < has_record.size(); ++state)
-      has_record[state] = state_values_[state] != 0 ? 1 : 0;
-    constexpr std::uint8_t kIsNewSingleton = 2;
-    for (std::size_t word = 0; word * Bitmap::kWordBits < has_record.size(); ++word) {
-      const std::uint64_t known_bits =
-          std::exchange(known_singletons_.states.get_word(word), singletons_.get_word(word));
-      assert((known_bits & ~singletons_.get_word(word)) == 0);
-      for_each_bit(singletons_.get_word(word) & ~known_bits, word * Bitmap::kWordBits,
-                   [&](std::size_t state) { has_record[state] |= kIsNewSingleton; });
-    }
-    std::uint64_t record_count = 0;
-    index_.visit_slices(kSelectAllUnits, [&](std::uint32_t unit, const Slice& slice) {
-      for (const NodeRun& run : slice.runs) {
-        const LocalIndex* states = slice.states.data() + run.first_node;
-        positions_.resize(run.member_count);
-        std::uint32_t count = 0;
-        for (std::uint32_t position = 0; position < run.member_count; ++position) {
-          positions_[count] = position;
-          count += has_record[states[position]] != 0 ? 1 : 0;
-        }
-        if (count == 0) continue;
-        records_.resize(count);
-        std::transform(positions_.begin(), positions_.begin() + count, records_.begin(),
-                       [&](std::uint32_t position) {
-                         const LocalIndex state = states[position];
-                         return ValueRecord::split_value(2 * position + has_record[state] / kIsNewSingleton,
-                                                         state_values_[state]);
-                       });
-        exchange.send_packet(layout_.locate_region(run.peer), layout_.get_local_slice(unit), records_);
-        record_count += count;
-      }
-    });
-    return record_count;
-  }
-
   /// Returns the number of hops.
   std::uint64_t solve_region(std::uint32_t unit, const Region& region, unsigned pass, UnitExchange& incoming,
                              UnitExchange& outgoing) {
@@ -132,7 +118,7 @@ class ClosureSolver {
     values_ = earlier_values_[unit].take_values();
     if (!values_.empty()) return;
     values_.assign(region.get_node_count(), 0);
-    std::optional<Bitmap>& singleton_nodes = known_singletons_.nodes[unit];
+    std::optional<Bitmap>& singleton_nodes = index_.singleton_nodes[unit];
     if (!singleton_nodes) singleton_nodes.emplace(values_.size());
     singleton_nodes->for_each_set_bit(0, values_.size(),
                                       [&](std::size_t node) { values_[node] = kSingletonValue; });
@@ -140,7 +126,7 @@ class ClosureSolver {
 
   void add_source(std::uint32_t unit, std::uint32_t node, ClosureValue value, bool is_new_singleton) {
     if (is_new_singleton) {
-      known_singletons_.nodes[unit]->set_bit(node);
+      index_.singleton_nodes[unit]->set_bit(node);
       values_[node] = kSingletonValue;
     }
     if (value != 0) add_seed(node, value);
@@ -191,28 +177,20 @@ class ClosureSolver {
   }
 
   void receive_results(UnitExchange& exchange) {
-    index_.visit_slices([&](std::uint32_t unit) { return exchange.has_packets(unit); },
-                        [&](std::uint32_t unit, const Slice& slice) {
-                          exchange.take_packets(unit, [&](RegionId region, Bytes bytes) {
-                            const LocalIndex* states =
-                                slice.states.data() + find_run(slice.runs, region).first_node;
-                            for (const ValueRecord& record : std::move(bytes).reinterpret_as<ValueRecord>()) {
-                              const LocalIndex state = states[record.position];
-                              const ClosureValue value = singletons_.test_bit(state) ? 0 : record.get_value();
-                              raised_states_.get_word(state / Bitmap::kWordBits) |=
-                                  std::uint64_t{value > state_values_[state]} << state % Bitmap::kWordBits;
-                              state_values_[state] = std::max(state_values_[state], value);
-                            }
-                          });
-                        });
+    const auto apply_packets = [&](std::uint32_t unit, const Slice& slice) {
+      exchange.take_packets(unit, [&](RegionId region, Bytes bytes) {
+        raise_values(&slice.states[find_run(slice.runs, region).first_node],
+                     std::move(bytes).reinterpret_as<ValueRecord>(), state_values_.data(), flags_.data());
+      });
+    };
+    index_.visit_slices([&](std::uint32_t unit) { return exchange.has_packets(unit); }, apply_packets);
   }
 
-  const RegionIndex& index_;
+  RegionIndex& index_;
   const RegionLayout& layout_;
-  KnownSingletons& known_singletons_;
+
   std::span<ClosureValue> state_values_;
-  const Bitmap& singletons_;
-  Bitmap raised_states_;
+  std::span<std::uint8_t> flags_;
   SpillStore store_ = index_.make_buffer();
   /// By unit: the `values_` after its last pass. They keep the next one from sending dominated values.
   std::vector<StoredBuffer<ClosureValue>> earlier_values_;
@@ -220,16 +198,61 @@ class ClosureSolver {
   Propagator propagator_;
   Buffer<ClosureValue> values_;  ///< By node of the current region.
 
-  Buffer<std::uint32_t> positions_;
   Buffer<ValueRecord> records_;
   Buffer<Hop> hops_;
 };
 
 }  // namespace
 
-Bitmap solve_equation(const RegionIndex& index, KnownSingletons& known_singletons,
-                      std::span<ClosureValue> values, const Bitmap& singletons) {
-  return ClosureSolver(index, known_singletons, values, singletons).run_passes();
+Closure::Closure(Regions& regions, std::span<ClosureValue> values, std::span<std::uint8_t> flags)
+    : index_(regions.get_index()), values_(values), flags_(flags), sources_(index_.start_exchange()) {}
+
+void Closure::send_sources_with(Outbox<std::byte>& messages, MessageExchange exchange_messages) {
+  if (!index_.buffers_all_sources) return exchange_messages(messages);
+  sources_.send_with(
+      messages, [&] { send_sources(); }, exchange_messages);
+  has_sent_sources_ = true;
+}
+
+void Closure::solve_equation() {
+  index_.shard.report_step({"solving a closure"});
+  if (!has_sent_sources_ && sources_.finish_sending(send_sources()) == 0) return;
+  for (std::uint8_t& flags : flags_) flags |= (flags & kIsAlone) * (kIsKnownAlone / kIsAlone);
+  PassRunner(index_, values_, flags_).run_passes(sources_);
+}
+
+std::uint64_t Closure::send_sources() {
+  const RegionLayout& layout = index_.layout;
+  const std::uint8_t* const flags = flags_.data();
+  Buffer<std::uint32_t> positions;
+  Buffer<ValueRecord> records;
+  std::uint64_t record_count = 0;
+  const auto send_run = [&](SliceId slice, const NodeRun& run, const LocalIndex* states) {
+    positions.resize(run.member_count);
+    std::uint32_t* end = positions.data();
+    for (std::uint32_t position = 0; position < positions.size(); ++position) {
+      *end = position;
+      end += flags[states[position]] / kHasClosureRecord % 2;
+    }
+    if (end == positions.data()) return;
+    records.resize(end - positions.data());
+    std::transform(positions.data(), end, records.begin(), [&](std::uint32_t position) {
+      const LocalIndex state = states[position];
+      const bool is_new_singleton = (flags[state] & (kIsAlone | kIsKnownAlone)) == kIsAlone;
+      return ValueRecord::split_value(2 * position + (is_new_singleton ? 1 : 0), values_[state]);
+    });
+    sources_.send_packet(layout.locate_region(run.peer), slice, records);
+    record_count += records.size();
+  };
+  index_.visit_slices(
+      [&](std::uint32_t unit) {
+        return mark_records(layout.get_chunks(unit), values_.data(), flags_.data());
+      },
+      [&](std::uint32_t unit, const Slice& slice) {
+        for (const NodeRun& run : slice.runs)
+          send_run(layout.get_local_slice(unit), run, &slice.states[run.first_node]);
+      });
+  return record_count;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

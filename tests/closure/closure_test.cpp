@@ -1,4 +1,4 @@
-#include "refine/closure/regions.h"
+#include "refine/closure/closure.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <random>
 
+#include "refine/sweep_states.h"
 #include "tests/support/swept_ranks.h"
 #include "tests/support/temporary_directory.h"
 
@@ -88,6 +89,28 @@ Buffer<ClosureValue> solve_naively(const Automaton& input, const ClosureInput& c
   return values;
 }
 
+void send_sources_with_message(const Shard& shard, Closure& closure) {
+  const auto get_message = [](Rank sender, Rank receiver) {
+    return Bytes((sender + receiver) % 3, std::byte(sender));
+  };
+  Outbox<std::byte> messages;
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) messages.push_back(get_message(shard.rank, rank));
+  closure.send_sources_with(messages, [&](Outbox<std::byte>& outbox) {
+    outbox = shard.communicator.exchange_bytes(std::move(outbox), 0, {}).messages;
+  });
+  for (Rank rank = 0; rank < shard.rank_count; ++rank)
+    EXPECT_TRUE(messages[rank] == get_message(rank, shard.rank));
+}
+
+/// The steps take turns: the sources travel alone, with a message, or alone after an abandoned closure.
+void solve_closure(const Shard& shard, Regions& regions, unsigned step, std::span<ClosureValue> values,
+                   std::span<std::uint8_t> flags) {
+  std::optional<Closure> closure(std::in_place, regions, values, flags);
+  if (step % 3 != 0) send_sources_with_message(shard, *closure);
+  if (step % 3 == 2) closure.emplace(regions, values, flags);
+  closure->solve_equation();
+}
+
 struct Outcome {
   Buffer<Radius> radii;
   Buffer<std::uint8_t> weight_exponents;
@@ -106,19 +129,20 @@ Outcome check_closures(const Automaton& input, const RegionOptions& options, Ran
       outcome.radii[shard.get_state(index)] = regions.get_radii()[index];
       outcome.weight_exponents[shard.get_state(index)] = regions.get_weight_exponents()[index];
     }
+    Buffer<std::uint8_t> flags(shard.local_state_count, 0);
     for (ClosureInput closure{first_step}; closure.step < kStepCount; ++closure.step) {
       Buffer<ClosureValue> sources(shard.local_state_count);
-      Bitmap singletons(shard.local_state_count);
       for (LocalIndex index{}; index < sources.size(); ++index) {
         sources[index] = closure.get_source(shard.get_state(index), regions.get_radii()[index]);
-        if (closure.is_singleton(shard.get_state(index))) singletons.set_bit(index);
+        flags[index] =
+            (flags[index] & ~kHasRisen) | (closure.is_singleton(shard.get_state(index)) ? kIsAlone : 0);
       }
       Buffer<ClosureValue> values = sources;
-      const Bitmap raised_states = regions.solve_closure(values, singletons);
+      solve_closure(shard, regions, closure.step, values, flags);
       std::size_t wrong_bit_count = 0;
       for (LocalIndex index{}; index < values.size(); ++index) {
         solutions[closure.step][shard.get_state(index)] = values[index];
-        wrong_bit_count += raised_states.test_bit(index) != (values[index] != sources[index]) ? 1 : 0;
+        wrong_bit_count += ((flags[index] & kHasRisen) != 0) != (values[index] != sources[index]) ? 1 : 0;
       }
       EXPECT_EQ(wrong_bit_count, 0U);
     }
@@ -227,7 +251,9 @@ TEST(RegionsTest, RefusesASourceBeyondItsRadius) {
   const auto run_rank = [](const Shard& shard, const SweepGraph& graph) {
     Buffer<ClosureValue> values(shard.local_state_count, 0);
     values[10] = make_source_value(1, 12);
-    Regions(shard, graph, {}).solve_closure(values, Bitmap(values.size()));
+    Buffer<std::uint8_t> flags(values.size(), 0);
+    Regions regions(shard, graph, {});
+    Closure(regions, values, flags).solve_equation();
   };
   EXPECT_THROW(run_on_swept_ranks(make_merging_chains(100, 1, UINT32_MAX), 1, run_rank), CorruptDataError);
 }
