@@ -84,6 +84,14 @@ constexpr unsigned get_chunk_bits(const Shape& shape) {
   return std::max(get_legacy_chunk_bits(shape), fit_chunk_bits(shape, kMaxChunkBits, 9, 21));
 }
 
+/// Covers the first 64 targets. The processor's own prefetcher follows a longer row.
+template <typename Id>
+[[gnu::always_inline]] inline void prefetch_targets(const Id* targets, std::uint32_t symbol_count) {
+  constexpr std::uint32_t kTargetsPerLine = 64 / sizeof(Id);
+  for (std::uint32_t symbol = 0; symbol <= 64; symbol += kTargetsPerLine)
+    __builtin_prefetch(targets + std::min(symbol, symbol_count - 1));
+}
+
 /// The uncompressed rows of consecutive states.
 template <typename Id>
 struct BasicDenseRows {
@@ -96,11 +104,8 @@ struct BasicDenseRows {
     return {targets.data() + row * symbol_count, symbol_count};
   }
   std::span<Id> get_row(std::size_t row) { return {targets.data() + row * symbol_count, symbol_count}; }
-  /// Covers the first 64 targets. The processor's own prefetcher follows a longer row.
-  void prefetch_row(std::size_t row) const {
-    constexpr std::uint32_t kTargetsPerLine = 64 / sizeof(Id);
-    for (std::uint32_t symbol = 0; symbol <= 64; symbol += kTargetsPerLine)
-      __builtin_prefetch(&get_row(row)[std::min(symbol, symbol_count - 1)]);
+  [[gnu::always_inline]] void prefetch_row(std::size_t row) const {
+    prefetch_targets(get_row(row).data(), symbol_count);
   }
   BasicDenseRows copy_rows(std::size_t first_row, std::size_t row_count) const {
     return {symbol_count, Buffer<Label>(std::span(labels).subspan(first_row, row_count)),

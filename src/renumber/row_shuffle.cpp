@@ -1,6 +1,7 @@
 #include "renumber/row_shuffle.h"
 
 #include "rows/row_codec.h"
+#include "rows/row_selection.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
@@ -60,10 +61,9 @@ void RowShuffle::add_pieces(std::span<const Piece> pieces, const Splitters& spli
     for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
       const RowIndexes& rows = buckets[bucket];
       if (rows.size() > codec.get_max_row_count() / kMaxSelectionsPerPiece &&
-          is_permuted_piece(piece.encoded.bytes)) {
+          is_permuted_piece(piece.encoded.bytes) && compose_rows(packed.rows, rows, selection.rows)) {
         selection.states.clear();
         for (const std::uint32_t row : rows) selection.states.push_back(set.states[row]);
-        select_rows(packed.rows, rows, selection.rows, &set.rows);
         write_piece(narrow_cast(bucket), rows.size(),
                     encode_permuted_piece(selection, !shard_.profile.shares_memory),
                     messages_[bucket_ranks_[bucket]]);

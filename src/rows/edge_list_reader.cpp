@@ -7,7 +7,7 @@
 #include "base/ordered_pipeline.h"
 #include "rows/edge_partition.h"
 #include "rows/layout_readers.h"
-#include "rows/ordered_row.h"
+#include "rows/ordered_rows.h"
 #include "rows/row_digest.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -78,11 +78,13 @@ class RowAssembler {
         chunk_bits_(get_chunk_bits(part.shape)),
         scratch_(scratch),
         row_sums_(range.row_count) {
-    scratch.table.assign(std::size_t{range.row_count} * part.shape.symbol_count, kNoState);
+    scratch.table.clear();
+    scratch.table.resize(std::size_t{range.row_count} * part.shape.symbol_count);
   }
 
   /// Returns false at the first record that is invalid or has a source outside the range.
   bool add_records(std::span<const EdgeRecord> records) {
+    if (!records.empty()) clear_remaining_rows();
     // Local copies stay in registers, although the stores to `table` could alias the members.
     const IdShape shape = IdShape::narrow_shape(part_.shape);
     const StateRange range = range_;
@@ -104,21 +106,18 @@ class RowAssembler {
     return true;
   }
 
-  /// Adds the longest prefix of `records` that consists of whole new rows in symbol order, which is how most
-  /// files are written. Returns the other records.
+  /// Adds the longest prefix of `records` that continues the rows in state and symbol order, which is how
+  /// most files are written. Returns the other records. Requires no more records than the range has
+  /// transitions.
   std::span<const EdgeRecord> add_ordered_rows(std::span<const EdgeRecord> records) {
-    const std::size_t symbol_count = part_.shape.symbol_count;
-    for (; records.size() >= symbol_count; records = records.subspan(symbol_count)) {
-      const StateId source = records[0].source;
-      if (source - range_.first_state >= range_.row_count) break;
-      StateId* targets = &scratch_.table[(source - range_.first_state) * symbol_count];
-      const std::optional row_sum =
-          copy_ordered_row(records.first(symbol_count), to_id(part_.shape.state_count), targets);
-      if (!row_sum) break;
-      row_sums_[source - range_.first_state] = *row_sum;
-      record_count_ += symbol_count;
-    }
-    return records;
+    if (has_cleared_rows_) return records;
+    const std::size_t first_row = record_count_ / part_.shape.symbol_count;
+    const std::size_t count =
+        part_.shape.symbol_count *
+        copy_ordered_rows(records, IdShape::narrow_shape(part_.shape), to_id(range_.first_state + first_row),
+                          scratch_.table.data() + record_count_, row_sums_.data() + first_row);
+    record_count_ += count;
+    return records.subspan(count);
   }
 
   bool is_complete() const { return record_count_ - duplicate_count_ == scratch_.table.size(); }
@@ -128,6 +127,7 @@ class RowAssembler {
                                         const PieceEncoder& encode) {
     const std::uint32_t symbol_count = part_.shape.symbol_count;
     if (!is_complete()) {
+      clear_remaining_rows();
       const std::size_t index = std::ranges::find(scratch_.table, kNoState) - scratch_.table.begin();
       reject_state(part_, range_.first_state + index / symbol_count,
                    fmt::format("missing transition on symbol {}", index % symbol_count));
@@ -137,25 +137,30 @@ class RowAssembler {
     for (StateNumber state = std::max(first_state, range_.first_state); state < range_.get_end_state();) {
       const StateRange range = get_aligned_range(part_, state, chunk_bits_);
       const std::size_t first_row = state - range_.first_state;
+      if (range == range_) rows.targets = std::move(scratch_.table);
       rows.resize_rows(range.row_count, symbol_count);
       const auto file_labels = labels.read_elements<Label>(first_row, range.row_count, scratch_.block);
       std::ranges::copy(file_labels, rows.labels.data());
-      if (range == range_) {
-        rows.targets.swap(scratch_.table);
-      } else {
+      if (range != range_)
         std::copy_n(&scratch_.table[first_row * symbol_count], rows.targets.size(), rows.targets.data());
-      }
       std::uint64_t checksum = checksum_labels(state, file_labels);
       for (RowOffset row = 0; row < range.row_count; ++row)
         checksum += get_checksum_factor(state + row) * row_sums_[first_row + row];
       pieces.push_back({range, checksum});
       encode(rows, scratch_.packed, pieces.back());
+      if (range == range_) scratch_.table = std::move(rows.targets);
       state = range.get_end_state();
     }
     return pieces;
   }
 
  private:
+  /// Marks the transitions after those of add_ordered_rows as missing.
+  void clear_remaining_rows() {
+    if (std::exchange(has_cleared_rows_, true)) return;
+    std::fill(scratch_.table.begin() + record_count_, scratch_.table.end(), kNoState);
+  }
+
   const Part& part_;
   StateRange range_;
   unsigned chunk_bits_;
@@ -163,6 +168,7 @@ class RowAssembler {
   std::vector<std::uint64_t> row_sums_;  ///< Of hash_transition over the records of each row.
   std::size_t record_count_ = 0;
   std::size_t duplicate_count_ = 0;
+  bool has_cleared_rows_ = false;
 };
 
 /// The labels and the records of a part, read independently.

@@ -91,7 +91,6 @@ ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const 
   ValidSegment valid;
   SegmentSummary& summary = valid.summary;
   RowSetCodec codec(shape);
-  Buffer<StateId> table;
   for (const Piece& piece : parse_segment({.bytes = content})) {
     const auto require = [&](bool condition, std::string_view reason) {
       if (!condition) throw CorruptDataError(fmt::format("piece at state {} {}", piece.first_state, reason));
@@ -106,17 +105,18 @@ ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const 
     valid.min_state = std::min({valid.min_state, range.first_state, StateNumber{std::ranges::min(states)}});
     valid.max_state =
         std::max({valid.max_state, range.get_end_state() - 1, StateNumber{std::ranges::max(states)}});
-    unpack_table(rows, table);
-    valid.digest += digest_table(shape, states, table, formula);
-    valid.hash += hasher.hash_table(states, table);
+    std::uint64_t checksum = 0;
+    unpack_batches(rows, states, [&](std::span<const StateId> batch_states, std::span<const StateId> table) {
+      valid.digest += digest_table(shape, batch_states, table, formula);
+      valid.hash += hasher.hash_table(batch_states, table);
+      checksum += checksum_table(batch_states, table);
+    });
     if (is_permuted_piece(piece.encoded.bytes)) {
       valid.state_hash += hasher.hash_states(states);
       valid.position_hash += hasher.hash_states(list_states(range.first_state, range.row_count));
     }
-    add_to_summary(
-        summary,
-        {.range = range, .checksum = checksum_table(states, table), .patch_count = rows.patch_targets.size()},
-        piece.encoded.bytes);
+    add_to_summary(summary, {.range = range, .checksum = checksum, .patch_count = rows.patch_targets.size()},
+                   piece.encoded.bytes);
   }
   if (summary.piece_count == 0) throw CorruptDataError("segment has no piece");
   return valid;

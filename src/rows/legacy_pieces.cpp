@@ -17,12 +17,12 @@ void convert_to_legacy_pieces(const Shape& shape, const Piece& piece, DigestForm
     const StateNumber first_state = piece.first_state + first;
     const std::size_t count = std::min(chunk_size - first_state % chunk_size, piece.row_count - first);
     packed.states = Buffer<StateId>(std::span(set.states).subspan(first, count));
-    pack_rows(set.rows.copy_rows(first, count), packed.rows);
+    pack_rows(set.rows.copy_rows(first, count), packed.rows, /*compress=*/false);
     const Buffer<StateId> table = set.rows.copy_table(first, count);
     consume({.range = {first_state, count},
              .encoded = is_permuted_piece(piece.encoded.bytes)
-                            ? encode_permuted_piece(packed, /*compress=*/true)
-                            : encode_rows(packed.rows, /*compress=*/true),
+                            ? encode_permuted_piece(packed, /*compress=*/false)
+                            : encode_rows(packed.rows, /*compress=*/false),
              .digest = digest_table(shape, packed.states, table, formula),
              .checksum = checksum_table(packed.states, table)});
     first += count;

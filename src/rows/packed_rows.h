@@ -1,6 +1,8 @@
 // Rows coded as differences from a similar earlier row, which is how the rows of compiled automata differ.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 
@@ -40,9 +42,6 @@ struct PackedRows {
 /// The spare elements that RowUnpacker needs after a row.
 inline constexpr std::size_t kRowPadding = 16;
 
-/// Removes all rows but those at the ascending offsets `selected`.
-void keep_rows(DenseRows& rows, std::span<const RowOffset> selected);
-
 /// Returns the rows in preorder of the forest in which a row's parent is its reference.
 Buffer<std::uint16_t> list_rows_in_preorder(std::span<const std::uint16_t> references);
 
@@ -54,11 +53,6 @@ void list_symbol_sets(const PackedRows& rows, Buffer<SymbolSet>& sets);
 /// `compress` is the form of encode_rows whose size is to be minimized.
 void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress = true);
 
-/// Packs the rows of `source` at the ascending offsets `selected`. Only a row whose reference is not selected
-/// needs a search for another one. A caller that has unpacked `source` passes that as `source_rows`.
-void select_rows(const PackedRows& source, std::span<const RowOffset> selected, PackedRows& packed,
-                 const DenseRows* source_rows = nullptr);
-
 /// Expands `packed`, with `patch_values[i]` in place of `packed.patch_targets[i]`. This applies a function
 /// to every target at the cost of one evaluation per patch.
 void unpack_rows(const PackedRows& packed, std::span<const StateId> patch_values, DenseRows& rows);
@@ -69,5 +63,10 @@ inline void unpack_rows(const PackedRows& packed, DenseRows& rows) {
 
 /// Expands `packed` to a table: each row is a label and `symbol_count` targets.
 void unpack_table(const PackedRows& packed, Buffer<StateId>& table);
+
+/// Calls `visit(row_states, table)` with batches of the rows of `packed`, in any order. Unlike a table of all
+/// rows, they stay in the cache. `states` has an element for each row.
+using BatchVisitor = absl::FunctionRef<void(std::span<const StateId> states, std::span<const StateId> table)>;
+void unpack_batches(const PackedRows& packed, std::span<const StateId> states, BatchVisitor visit);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -17,7 +17,8 @@ namespace {
 /// Smaller rows gain little: a permuted row needs 8 bytes for its state and one new target, and more in a
 /// window that has a small share of all states.
 constexpr std::size_t kMinSortedBytesPerRow = 32;
-/// The compression is judged by the mean of this many pieces.
+/// The compression is judged by the mean of this many pieces, or of fewer with this many rows.
+constexpr std::size_t kJudgedRowCount = 1 << 15;
 constexpr std::size_t kJudgedPieceCount = 8;
 constexpr std::size_t kTrialsPerWindow = 4;
 /// One sorted window makes a job that keeps its numbering copy the whole input. An unsorted one only takes
@@ -82,8 +83,11 @@ class PieceSorter {
     excess_bytes_ +=
         std::ssize(piece.encoded) - static_cast<std::int64_t>(kMinSortedBytesPerRow * range.row_count);
     consume_(std::move(piece));
-    if (++passed_piece_count_ % kJudgedPieceCount == 0 && std::exchange(excess_bytes_, 0) > 0 &&
-        range.get_end_state() >= next_trial_state_ && part_.shape.state_count >= kMinSortedStateCount)
+    passed_row_count_ += range.row_count;
+    if (++passed_piece_count_ < kJudgedPieceCount && passed_row_count_ < kJudgedRowCount) return;
+    passed_piece_count_ = passed_row_count_ = 0;
+    if (std::exchange(excess_bytes_, 0) > 0 && range.get_end_state() >= next_trial_state_ &&
+        part_.shape.state_count >= kMinSortedStateCount)
       open_window(range.get_end_state());
   }
 
@@ -187,9 +191,7 @@ class PieceSorter {
     for (const std::span<const std::uint32_t> rows : codec.split_into_pieces(sorted_rows)) {
       InputPiece& piece = pieces.emplace_back(InputPiece{{0, rows.size()}});
       const PackedRowSet& packed = codec.pack_piece(rows_, rows);
-      Buffer<StateId> table;
-      unpack_table(packed.rows, table);
-      piece.checksum = checksum_table(packed.states, table);
+      piece.checksum = checksum_packed_rows(packed.states, packed.rows);
       piece.patch_count = packed.rows.patch_targets.size();
       piece.encoded = encode_permuted_piece(packed, /*compress=*/true);
     }
@@ -202,8 +204,10 @@ class PieceSorter {
   const PieceConsumer& consume_;
   std::atomic<bool> needs_dense_rows_ = false;
 
+  // Of the pieces that are not yet judged.
   std::size_t passed_piece_count_ = 0;
-  std::int64_t excess_bytes_ = 0;  ///< Of the pieces that are not yet judged, over kMinSortedBytesPerRow.
+  std::size_t passed_row_count_ = 0;
+  std::int64_t excess_bytes_ = 0;  ///< Over kMinSortedBytesPerRow.
   std::uint64_t next_trial_state_ = 0;
   std::size_t trial_size_ = 0;
   bool is_sorting_profitable_ = false;

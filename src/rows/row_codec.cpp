@@ -1,7 +1,7 @@
 // A piece is a form byte and six streams: labels, references, patch counts, symbol sets, patch symbols and
 // patch targets. A *literal* row has one patch per symbol, in symbol order, and its symbols are not stored.
-// The plain form stores each stream as an array. The compressed form turns each into small numbers, writes
-// those as varints and compresses them with zstd; targets without such structure are bit-packed instead.
+// The plain form stores each stream as an array. The compressed form turns each into small numbers, and
+// compresses the bytes of those with zstd; targets without such structure are bit-packed instead.
 //
 // The streams have only the low 32 bits of the targets. If a target has more, the piece is
 // PieceForm::kHighWords, the high words of all targets, and such a piece. So both ID widths encode the rows
@@ -26,12 +26,6 @@ namespace {
 void require(bool condition, std::string_view reason) {
   if (!condition) reject_rows(reason);
 }
-
-/// The stored form of `patch_offsets` and `patch_symbols`.
-struct PatchList {
-  Buffer<std::uint16_t> counts;  ///< Per row.
-  Buffer<std::uint16_t> symbols;
-};
 
 PatchList list_patches(const PackedRows& packed) {
   const std::span<const std::uint16_t> symbols = packed.patch_symbols;
@@ -216,11 +210,11 @@ void join_targets(ByteSpan encoded_high_words, auto read_low_words, Buffer<Id>& 
 /// Requires read_high_words.
 PieceForm read_heads(ByteReader& reader, std::uint32_t symbol_count, PackedRows& packed) {
   const auto form = reader.read_value<PieceForm>();
-  require(form == PieceForm::kPlain || form == PieceForm::kCompressed, "the form is unknown");
+  require(form == PieceForm::kPlain || form == PieceForm::kVarints || form == PieceForm::kCompressed,
+          "the form is unknown");
   packed.symbol_count = symbol_count;
-  if (form == PieceForm::kCompressed) {
-    decompress_labels(reader, packed);
-    decompress_references(reader, packed);
+  if (form != PieceForm::kPlain) {
+    decompress_heads(reader, form, packed);
   } else {
     read_into(reader, packed.labels);
     read_into(reader, packed.references);
@@ -245,19 +239,13 @@ PatchList read_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& pa
   ByteReader reader(encoded);
   const ByteSpan high_words = read_high_words(reader);
   const PieceForm form = read_heads(reader, symbol_count, packed);
-  PatchList list;
-  if (form == PieceForm::kCompressed) {
-    decompress_symbol_sets(reader, packed);
-    list.counts = decompress_numbers(reader, packed.get_row_count());
-    list.symbols = decompress_symbols(reader, symbol_count, packed.get_row_count() * symbol_count);
-  } else {
-    list = read_plain_patch_list(reader, packed);
-  }
+  PatchList list = form == PieceForm::kPlain ? read_plain_patch_list(reader, packed)
+                                             : decompress_patch_list(reader, form, packed);
   expand_counts(list, packed);
   expand_symbols(list, packed);
   validate_symbols(list, packed);
   const auto read_low_words = [&](Buffer<std::uint32_t>& words) {
-    if (form == PieceForm::kCompressed) return decompress_targets(reader, packed, words);
+    if (form != PieceForm::kPlain) return decompress_targets(reader, packed, words);
     reader.read_bytes(reader.get_remaining().size() % sizeof(std::uint32_t));
     read_into(reader, words);
   };
@@ -282,13 +270,9 @@ void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer, bo
       split_targets<StateId>(packed.patch_targets, storage, writer);
   writer.write_value(compress ? PieceForm::kCompressed : PieceForm::kPlain);
   if (compress) {
-    compress_labels(packed, writer);
-    compress_references(packed, writer);
-    compress_symbol_sets(packed, writer);
-    compress_numbers(list.counts, writer);
-    compress_symbols(list.symbols, packed.symbol_count, writer);
-    if (has_scattered_targets) return compress_scattered_targets(targets, writer);
-    compress_targets(packed, targets, writer);
+    compress_heads(packed, writer);
+    compress_patch_list(packed, list, writer);
+    compress_targets(targets, packed.get_row_count(), has_scattered_targets, writer);
   } else {
     writer.write_array(packed.labels);
     writer.write_array(packed.references);

@@ -11,15 +11,16 @@ HWY_BEFORE_NAMESPACE();
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE {
 
 /// Returns the checksum terms of `values`, whose rows have `symbol_count` targets, each after a label if
-/// `has_labels`. The compiler vectorizes it.
-std::uint64_t checksum_columns(StateNumber state, std::span<const StateId> values, std::size_t symbol_count,
-                               bool has_labels) {
+/// `has_labels`. The rows are those of `states` or, if that is null, from `first_state` on. The compiler
+/// vectorizes it.
+std::uint64_t checksum_columns(StateNumber first_state, const StateId* states,
+                               std::span<const StateId> values, std::size_t symbol_count, bool has_labels) {
   std::uint64_t checksum = 0;
   for (const StateId* row = values.data(); row != values.data() + values.size(); row += symbol_count) {
     std::uint64_t row_sum = has_labels ? hash_label(narrow_cast<Label>(*row++)) : 0;
     for (std::size_t symbol = 0; symbol < symbol_count; ++symbol)
       row_sum += hash_transition(symbol, row[symbol]);
-    checksum += get_checksum_factor(state++) * row_sum;
+    checksum += get_checksum_factor(states != nullptr ? *states++ : first_state++) * row_sum;
   }
   return checksum;
 }
@@ -33,19 +34,6 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 HWY_EXPORT(checksum_columns);
 
 namespace {
-
-/// Adds up `sum_table(first_state, rows)` over the runs of consecutive `states`.
-std::uint64_t sum_runs(std::span<const StateId> states, std::span<const StateId> table,
-                       const auto& sum_table) {
-  if (states.empty()) return 0;
-  const std::size_t row_words = table.size() / states.size();
-  std::uint64_t sum = 0;
-  for (std::size_t first = 0, end = 1; first < states.size(); first = end++) {
-    while (end < states.size() && states[end] == states[end - 1] + 1) ++end;
-    sum += sum_table(states[first], table.subspan(first * row_words, (end - first) * row_words));
-  }
-  return sum;
-}
 
 /// Whether a table has the bytes of a file.
 constexpr bool kHasFileLayout = sizeof(StateId) == sizeof(Label);
@@ -100,9 +88,13 @@ std::uint64_t digest_rows(const Shape& shape, StateNumber first_state, const Den
 
 std::uint64_t digest_table(const Shape& shape, std::span<const StateId> states,
                            std::span<const StateId> table, DigestFormula formula) {
-  return sum_runs(states, table, [&](StateId first_state, std::span<const StateId> rows) {
-    return digest_table(shape, first_state, rows, formula);
-  });
+  const Bytes converted = kHasFileLayout ? Bytes() : convert_table(shape, table);
+  const ByteSpan rows = kHasFileLayout ? std::as_bytes(table) : converted;
+  const std::size_t row_size = get_table_row_size(shape.symbol_count, get_id_width(shape.state_count));
+  std::uint64_t digest = 0;
+  for (std::size_t row = 0; row < states.size(); ++row)
+    digest += digest_file_rows(shape, states[row], rows.subspan(row * row_size, row_size), formula);
+  return digest;
 }
 
 std::uint64_t checksum_labels(StateNumber first_state, std::span<const Label> labels) {
@@ -113,20 +105,27 @@ std::uint64_t checksum_labels(StateNumber first_state, std::span<const Label> la
 
 std::uint64_t checksum_rows(StateNumber first_state, const DenseRows& rows) {
   return checksum_labels(first_state, rows.labels) +
-         HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, rows.targets, rows.symbol_count,
+         HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, nullptr, rows.targets, rows.symbol_count,
                                                 /*has_labels=*/false);
 }
 
 std::uint64_t checksum_table(StateNumber first_state, std::uint32_t symbol_count,
                              std::span<const StateId> table) {
-  return HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, table, symbol_count, /*has_labels=*/true);
+  return HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, nullptr, table, symbol_count,
+                                                /*has_labels=*/true);
 }
 
 std::uint64_t checksum_table(std::span<const StateId> states, std::span<const StateId> table) {
   const std::uint32_t symbol_count = states.empty() ? 0 : narrow_cast(table.size() / states.size() - 1);
-  return sum_runs(states, table, [=](StateId first_state, std::span<const StateId> rows) {
-    return checksum_table(first_state, symbol_count, rows);
+  return HWY_DYNAMIC_DISPATCH(checksum_columns)(0, states.data(), table, symbol_count, /*has_labels=*/true);
+}
+
+std::uint64_t checksum_packed_rows(std::span<const StateId> states, const PackedRows& rows) {
+  std::uint64_t checksum = 0;
+  unpack_batches(rows, states, [&](std::span<const StateId> batch_states, std::span<const StateId> table) {
+    checksum += checksum_table(batch_states, table);
   });
+  return checksum;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

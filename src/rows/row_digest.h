@@ -6,7 +6,7 @@
 #include <array>
 
 #include "automaton/digest.h"
-#include "rows/ids.h"
+#include "rows/packed_rows.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -29,6 +29,7 @@ std::uint64_t checksum_labels(StateNumber first_state, std::span<const Label> la
 std::uint64_t checksum_table(StateNumber first_state, std::uint32_t symbol_count,
                              std::span<const StateId> table);
 std::uint64_t checksum_table(std::span<const StateId> states, std::span<const StateId> table);
+std::uint64_t checksum_packed_rows(std::span<const StateId> states, const PackedRows& rows);
 
 /// Odd pseudo-random numbers: one for the label, then one per symbol.
 extern const std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumCoefficients;

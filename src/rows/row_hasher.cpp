@@ -56,44 +56,48 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 HWY_EXPORT(reduce_rows);
 
-namespace {
-
-Buffer<RowHash> encrypt_words(const RowHashKey& key, const Buffer<RowWord>& words) {
-  static_assert(sizeof(RowWord) == sizeof(RowHash));
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
-                                                                                EVP_CIPHER_CTX_free);
-  Buffer<RowHash> blocks(words.size());
-  auto size = static_cast<int>(words.size() * sizeof(RowWord));
-  if (!context ||
-      EVP_EncryptInit(context.get(), EVP_aes_128_ecb(), reinterpret_cast<const unsigned char*>(key.data()),
-                      nullptr) != 1 ||
-      EVP_EncryptUpdate(context.get(), reinterpret_cast<unsigned char*>(blocks.data()), &size,
-                        reinterpret_cast<const unsigned char*>(words.data()), size) != 1) {
-    throw std::runtime_error("OpenSSL cannot encrypt with AES-128");
+struct RowHasher::Cipher {
+  explicit Cipher(const RowHashKey& key) {
+    require_success(context &&
+                    EVP_EncryptInit(context.get(), EVP_aes_128_ecb(),
+                                    reinterpret_cast<const unsigned char*>(key.data()), nullptr) == 1);
   }
-  return blocks;
-}
 
-RowHash hash_words(const RowHashKey& key, const Buffer<RowWord>& words) {
-  RowHash hash;
-  for (const RowHash& block : encrypt_words(key, words)) hash += block;
-  return hash;
-}
+  static void require_success(bool has_succeeded) {
+    if (!has_succeeded) throw std::runtime_error("OpenSSL cannot encrypt with AES-128");
+  }
 
-}  // namespace
+  Buffer<RowHash> encrypt_words(Buffer<RowWord> words) const {
+    static_assert(sizeof(RowWord) == sizeof(RowHash));
+    auto size = static_cast<int>(words.size() * sizeof(RowWord));
+    auto* bytes = reinterpret_cast<unsigned char*>(words.data());
+    require_success(EVP_EncryptUpdate(context.get(), bytes, &size, bytes, size) == 1);
+    return std::move(words).reinterpret_as<RowHash>();
+  }
 
-RowHasher::RowHasher(const RowHashKey& key, std::uint32_t symbol_count) : key_(key) {
+  RowHash hash_words(Buffer<RowWord> words) const {
+    RowHash hash;
+    for (const RowHash& block : encrypt_words(std::move(words))) hash += block;
+    return hash;
+  }
+
+  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context{EVP_CIPHER_CTX_new(),
+                                                                          EVP_CIPHER_CTX_free};
+};
+
+RowHasher::RowHasher(const RowHashKey& key, std::uint32_t symbol_count)
+    : cipher_(std::make_shared<Cipher>(key)) {
   static_assert(sizeof(RowHash) == kRowWordCount * sizeof(std::uint32_t));
   Buffer<RowWord> counters;
   for (std::uint32_t index = 0; index < (1 + symbol_count) * kWordsPerId; ++index)
     counters.push_back({kNoState, index, 0});
-  coefficients_ = encrypt_words(key, counters).reinterpret_as<std::uint32_t>();
+  coefficients_ = cipher_->encrypt_words(std::move(counters)).reinterpret_as<std::uint32_t>();
 }
 
 RowHash RowHasher::hash_table(std::span<const StateId> states, std::span<const StateId> table) const {
   Buffer<RowWord> words(states.size() * kRowWordCount);
   HWY_DYNAMIC_DISPATCH(reduce_rows)(states.data(), table, coefficients_, words.data());
-  return hash_words(key_, words);
+  return cipher_->hash_words(std::move(words));
 }
 
 RowHash RowHasher::hash_states(std::span<const StateId> states) const {
@@ -101,7 +105,7 @@ RowHash RowHasher::hash_states(std::span<const StateId> states) const {
   std::ranges::transform(states, words.begin(), [](StateId state) {
     return RowWord{state, kRowWordCount, 0};
   });
-  return hash_words(key_, words);
+  return cipher_->hash_words(std::move(words));
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -62,14 +62,6 @@ HWY_INLINE SymbolMask find_value(const StateId* values, std::uint32_t count, Sta
   return mask;
 }
 
-HWY_INLINE SymbolMask find_greater_values(const StateId* values, std::uint32_t count, StateId limit) {
-  SymbolMask mask = 0;
-  visit_vectors(count, [&](auto tag, std::size_t index) HWY_ATTR {
-    mask |= get_mask_bits(tag, simd::Gt(simd::LoadU(tag, values + index), simd::Set(tag, limit))) << index;
-  });
-  return mask;
-}
-
 /// Unlike std::copy_n, costs no call. `count` may exceed 64.
 HWY_INLINE void copy_values(const StateId* source, std::size_t count, StateId* destination) {
   for (std::size_t first = 0; first < count; first += kSymbolsPerMask) {

@@ -23,6 +23,11 @@ class RowUnpacker {
         sets_(packed.symbol_sets.data()),
         values_(patch_values) {}
 
+  HWY_INLINE void prefetch_patches(std::size_t row) const {
+    __builtin_prefetch(symbols_ + offsets_[row]);
+    __builtin_prefetch(values_ + offsets_[row]);
+  }
+
   /// `reference` is the expanded reference of `row`, or `targets` if it has none. Reads and overwrites up to
   /// kRowPadding elements after `targets`, and reads as many after `reference`: unlike overlapping vectors,
   /// whole ones are forwarded from the stores of one row to the loads of the next.

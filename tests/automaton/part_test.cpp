@@ -56,7 +56,7 @@ TEST_F(PartFileTest, SegmentsDoNotDependOnLayoutOrRecordOrder) {
 
 TEST_F(PartFileTest, ReadsPartThatEndsAtStateLimit) {
   const Shape shape{kMaxStateCount, 1, 0};
-  const StateRange range{kMaxStateCount - 5000, 5000};
+  const StateRange range{kMaxStateCount - 40'000, 40'000};
   Words words = make_header_words("DFAEDGES", shape, range);
   words.resize(words.size() + range.row_count, 9);
   for (StateId state = range.get_end_state(); state-- > range.first_state;) {

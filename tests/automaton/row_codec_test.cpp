@@ -2,6 +2,9 @@
 
 #include <hwy/targets.h>
 
+#include "rows/row_selection.h"
+#include "rows/row_set.h"
+#include "rows/sequential_targets.h"
 #include "tests/automaton/fixtures.h"
 
 namespace dfamin {
@@ -19,6 +22,14 @@ void expect_round_trip(const DenseRows& expected) {
   unpack_table(packed, table);
   const Shape shape{1'000'000, expected.symbol_count};
   EXPECT_EQ(digest_table(shape, 7, table), digest_rows(shape, 7, expected));
+  Buffer<StateId> batched_table(table.size(), kNoState);
+  unpack_batches(packed, list_states(0, packed.get_row_count()),
+                 [&](std::span<const StateId> states, std::span<const StateId> batch) {
+                   const std::size_t stride = 1 + expected.symbol_count;
+                   for (std::size_t row = 0; row < states.size(); ++row)
+                     std::copy_n(&batch[row * stride], stride, &batched_table[states[row] * stride]);
+                 });
+  EXPECT_TRUE(batched_table == table) << expected.symbol_count;
   for (const bool compress : {false, true}) {
     DenseRows rows;
     PackedRows decoded;
@@ -59,7 +70,7 @@ TEST(RowCodecTest, FindsTheTargetsOfUncompressedRowsInPlace) {
 TEST(RowCodecTest, SelectsRowsWithAndWithoutTheirReferences) {
   for (const std::uint32_t symbol_count : {1, 7, 64, 130}) {
     for (const unsigned mutation_count : {0, 2, 40}) {
-      for (const StateId stride : {1, 2, 9}) {
+      for (const StateId stride : {1, 2, 9, 40, 400}) {
         const DenseRows rows = make_automaton(500, symbol_count, mutation_count).rows;
         Buffer<StateId> selected;
         DenseRows expected{symbol_count};
@@ -80,6 +91,48 @@ TEST(RowCodecTest, SelectsRowsWithAndWithoutTheirReferences) {
       }
     }
   }
+}
+
+TEST(RowCodecTest, ComposesThePatchesOfDroppedReferencesWithinABudget) {
+  // The rows are {1, 1, 1}, {1, 2, 1}, {3, 2, 1}, and 20 copies of the last.
+  PackedRows source{3, {0, 0, 7}, {0, 0, 1}, {0, 1, 2, 3}, {1, 2, 3}, {3, 1, 0}, {SymbolSet{0b111, 0}}};
+  for (int copy = 0; copy < 20; ++copy) {
+    source.labels.push_back(0);
+    source.references.push_back(2);
+    source.patch_offsets.push_back(3);
+  }
+  const Buffer<RowOffset> rows = list_indexes(source.get_row_count());
+  PackedRows packed;
+  ASSERT_TRUE(compose_rows(source, std::span(rows).subspan(2), packed));
+  EXPECT_EQ(packed.labels[0], 7);
+  EXPECT_EQ(packed.patch_targets, (Buffer<StateId>{3, 2, 1}));
+  EXPECT_EQ(packed.patch_symbols, (Buffer<std::uint16_t>{0, 1, 2}));
+  EXPECT_EQ(packed.references, Buffer<std::uint16_t>(21, 0));
+  EXPECT_FALSE(compose_rows(source, std::span(rows).subspan(3), packed));
+}
+
+TEST(RowCodecTest, CodesInterleavedSequencesOfTargetsInFewBits) {
+  std::mt19937 random(1);
+  for (const std::size_t count : {0, 1, 2, 3, 10'001}) {
+    std::array<std::uint32_t, 4> sequences = {UINT32_MAX - 100, 0, 1'000'000, 3'000'000'000};
+    Buffer<std::uint32_t> expected(count);
+    for (std::uint32_t& target : expected)
+      target = random() % 100 == 0 ? random() : sequences[random() % sequences.size()] += 1 + random() % 3;
+    ByteWriter writer;
+    compress_sequential_targets(expected, writer);
+    const Bytes encoded = writer.take_bytes();
+    EXPECT_LT(encoded.size(), 200 + count * 5 / 8);
+    Buffer<std::uint32_t> actual;
+    ByteReader reader(encoded);
+    decompress_sequential_targets(reader, count, actual);
+    EXPECT_TRUE(actual == expected) << count;
+    reader = ByteReader(encoded);
+    EXPECT_THROW(decompress_sequential_targets(reader, count + 2, actual), CorruptDataError);
+  }
+}
+
+TEST(RowCodecTest, RoundTripsTheLargestPiece) {
+  expect_round_trip(make_automaton(1 << kMaxChunkBits, 64).rows);
 }
 
 TEST(RowCodecTest, RoundTripsSimilarAndRandomRows) {

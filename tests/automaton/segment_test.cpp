@@ -25,6 +25,14 @@ TEST(DatasetTest, RoundTripsColumnOfSeveralSegments) {
   EXPECT_THROW(load_column<std::uint64_t>(store, column), CorruptDataError);
 }
 
+TEST(DatasetTest, StartsASegmentBeforeALargePiece) {
+  MemoryStore store;
+  DatasetWriter writer(store, Retention::kScratch);
+  writer.add_piece(0, 1, Bytes(3 << 20, std::byte{0}));
+  writer.add_piece(1, 1, Bytes(14 << 20, std::byte{0}));
+  EXPECT_EQ(writer.take_segments().size(), 2);
+}
+
 /// Every piece encodes two rows, whatever its directory entry says.
 Bytes make_segment(const std::vector<StateRange>& ranges, StateId target = 0) {
   PackedRows packed;

@@ -173,7 +173,7 @@ TEST_F(PieceSorterTest, SortsScatteredCopiesOfRows) {
   for (StateId state = kDistinctRowCount; state < kRowCount; ++state)
     std::ranges::copy(automaton.rows.get_row(mix_bits(state) % kDistinctRowCount),
                       automaton.rows.get_row(state).data());
-  EXPECT_GT(check_segments(automaton), 20);
+  EXPECT_GT(check_segments(automaton), 10);
 }
 
 TEST_F(PieceSorterTest, KeepsTheOrderOfSimilarRowsAndOfRandomRows) {

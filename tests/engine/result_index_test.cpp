@@ -11,7 +11,7 @@ namespace dfamin {
 namespace {
 
 TEST(ResultIndexTest, SortsThePiecesOfAllRanksIntoDisjointSegments) {
-  constexpr Shape kShape{50'000'000, 1, 0};
+  constexpr Shape kShape{400'000'000, 1, 0};
   constexpr Rank kRankCount = 7;
   const Placement placement(kShape, kRankCount);
   MemoryStore store;

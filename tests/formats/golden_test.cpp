@@ -13,6 +13,7 @@
 #include "job/records/manifests.h"
 #include "job/records/part_table.h"
 #include "records/record_file.h"
+#include "rows/row_codec.h"
 #include "rows/row_set.h"
 #include "rows/stored_automaton.h"
 #include "storage/fragment_record.h"
@@ -150,6 +151,26 @@ TEST_F(GoldenTest, SegmentOfRows) {
   for (const Bytes& golden : read_all_versions("row-segment")) {
     stored.rows[0].segment = store_bytes(golden);
     EXPECT_TRUE(load_automaton(store, stored) == automaton);
+  }
+}
+
+/// The version of this file is its PieceForm. The rows use symbol sets, and each kind of sequential target.
+TEST_F(GoldenTest, PieceOfRows) {
+  DenseRows expected{/*symbol_count=*/6};
+  for (StateId row = 0; row < 400; ++row) {
+    const StateId shared = 70'000 + row / 7 * 2;
+    expected.labels.push_back(row % 50 == 0 ? 1000 * row : 0);
+    expected.targets.append(std::array{900'000 + row, shared, 5U, shared, row / 3 * 3, row / 90 * 100'003});
+  }
+  PackedRows packed;
+  pack_rows(expected, packed);
+  const Bytes encoded = encode_rows(packed, /*compress=*/true);
+  read_current_file("row-piece", std::to_integer<std::uint32_t>(encoded[0]), encoded);
+  for (const Bytes& golden : read_all_versions("row-piece")) {
+    DenseRows actual;
+    decode_rows(golden, expected.symbol_count, packed);
+    unpack_rows(packed, actual);
+    EXPECT_TRUE(actual == expected);
   }
 }
 

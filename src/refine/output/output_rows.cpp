@@ -3,6 +3,7 @@
 #include "base/posix_clock.h"
 #include "rows/row_codec.h"
 #include "rows/row_dataset.h"
+#include "rows/row_selection.h"
 #include "shard/distributed_array.h"
 #include "shard/piece_tasks.h"
 

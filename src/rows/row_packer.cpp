@@ -1,0 +1,301 @@
+// Implements pack_rows. A row has a one-byte hash of each target, its *fingerprint*, and 16 *bands*: band i
+// has the symbols i, 16 + i, and so on. The candidates for its reference are the two previous rows, and for
+// each band the last row that changed it to the same targets. The one with the most equal fingerprints wins.
+// A collision costs compression only, because the patches come from the targets themselves.
+//
+// The lookups of a row do not depend on each other, so three stages that work on different rows hide their
+// cache misses. journal/row-pipeline.md compares this with a greedy search.
+#include <hwy/aligned_allocator.h>
+
+#include <numeric>
+
+#include "rows/symbol_set_table.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "rows/row_packer.cpp"
+#include <hwy/foreach_target.h>
+
+#include "rows/row_ops-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE {
+namespace {
+
+constexpr std::uint32_t kBandCount = 16;
+constexpr unsigned kMaxBandSlotBits = 17;
+/// The rows by which the second and the third stage follow the first, and by which a prefetch precedes it.
+constexpr std::uint32_t kChoiceLag = 2;
+constexpr std::uint32_t kPatchLag = 6;
+constexpr std::uint32_t kPrefetchDistance = 8;
+/// After this many consecutive literal rows, only one row in this many is examined.
+constexpr std::uint32_t kLiteralRunLength = 16;
+constexpr std::array<std::uint32_t, kSymbolsPerMask / kBandCount> kMultipliers = {0x9E3779B1, 0x85EBCA6B,
+                                                                                  0xC2B2AE35, 0x27D4EB2F};
+
+/// The symbol count, relative to kSymbolsPerMask. One mask removes the loops over masks, and a full one also
+/// the branches on its length.
+enum class RowWidth : std::uint8_t { kPartialMask, kFullMask, kSeveralMasks };
+
+constexpr simd::CappedTag<std::uint32_t, kBandCount> kBandTag;
+constexpr simd::CappedTag<std::uint8_t, kSymbolsPerMask> kByteTag;
+
+/// The fingerprints of one mask of symbols. Each band has a word.
+using Fingerprints = std::array<std::uint32_t, kBandCount>;
+
+HWY_INLINE std::uint32_t count_differences(const Fingerprints& left, const Fingerprints& right) {
+  const auto load_bytes = [](const Fingerprints& words, std::size_t index) HWY_ATTR {
+    return simd::LoadU(kByteTag, reinterpret_cast<const std::uint8_t*>(words.data()) + index);
+  };
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < kSymbolsPerMask; index += simd::Lanes(kByteTag))
+    count += simd::CountTrue(kByteTag, simd::Ne(load_bytes(left, index), load_bytes(right, index)));
+  return get_low_bits(count);
+}
+
+HWY_INLINE SymbolMask find_different_bands(const Fingerprints& left, const Fingerprints& right) {
+  SymbolMask mask = 0;
+  for (std::size_t band = 0; band < kBandCount; band += simd::Lanes(kBandTag)) {
+    mask |= get_mask_bits(kBandTag,
+                          simd::Ne(simd::LoadU(kBandTag, &left[band]), simd::LoadU(kBandTag, &right[band])))
+            << band;
+  }
+  return mask;
+}
+
+/// Sets the `fingerprints` of `count` `targets`, and mixes those into the `hashes` of the bands. Reads up to
+/// kBandCount - 1 elements after the targets.
+HWY_INLINE void hash_targets(const std::uint32_t* targets, std::uint32_t count, Fingerprints& fingerprints,
+                             std::array<std::uint32_t, kBandCount>& hashes) {
+  for (std::uint32_t band = 0; band < kBandCount; band += simd::Lanes(kBandTag)) {
+    auto bytes = simd::Zero(kBandTag);
+    auto sum = simd::LoadU(kBandTag, &hashes[band]);
+#pragma GCC unroll 4
+    for (std::uint32_t index = 0; index < kMultipliers.size(); ++index) {
+      const std::uint32_t first = index * kBandCount + band;
+      if (first >= count) break;
+      auto hash = simd::Mul(simd::LoadU(kBandTag, targets + first), simd::Set(kBandTag, kMultipliers[index]));
+      if (count - first < simd::Lanes(kBandTag))
+        hash = simd::IfThenElseZero(simd::FirstN(kBandTag, count - first), hash);
+      bytes = simd::Or(simd::ShiftLeft<8>(bytes), simd::ShiftRight<24>(hash));
+      sum = simd::Add(sum, hash);
+    }
+    simd::StoreU(bytes, kBandTag, &fingerprints[band]);
+    sum = simd::Xor(sum, simd::ShiftRight<15>(sum));
+    simd::StoreU(simd::Mul(sum, simd::Set(kBandTag, kMultipliers[0])), kBandTag, &hashes[band]);
+  }
+}
+
+template <RowWidth kWidth>
+class RowPacker {
+ public:
+  RowPacker(const DenseRows& rows, std::uint32_t max_patch_count, PackedRows& packed)
+      : targets_(rows.targets),
+        symbol_count_(rows.symbol_count),
+        max_patch_count_(max_patch_count),
+        slot_bits_(std::min(get_bit_width(rows.get_row_count()) + 3, kMaxBandSlotBits)),
+        packed_(packed),
+        fingerprints_(hwy::AllocateAligned<Fingerprints>((rows.get_row_count() + 1) * get_mask_count())),
+        band_rows_(std::size_t{1} << slot_bits_, 0),
+        sets_(packed) {
+    if (!fingerprints_) throw std::bad_alloc();
+  }
+
+  void pack_all_rows() {
+    const std::uint32_t row_count = narrow_cast(packed_.get_row_count());
+    for (std::uint32_t row = 0; row < row_count + kPatchLag; ++row) {
+      if (row + kPrefetchDistance < row_count)
+        prefetch_targets(get_row(row + kPrefetchDistance), get_symbol_count());
+      if (row < row_count) list_candidates(row);
+      if (row - kChoiceLag < row_count) choose_reference(row - kChoiceLag);
+      if (row >= kPatchLag) add_row(row - kPatchLag);
+    }
+  }
+
+ private:
+  /// What the first stage leaves for the others.
+  struct Search {
+    std::array<std::uint32_t, kBandCount> slots;  ///< In `band_rows_`.
+    std::array<std::uint32_t, kBandCount> candidates;
+    bool is_skipped;
+  };
+
+  std::uint32_t get_symbol_count() const {
+    return kWidth == RowWidth::kFullMask ? kSymbolsPerMask : symbol_count_;
+  }
+  std::uint32_t get_mask_count() const {
+    return kWidth == RowWidth::kSeveralMasks ? (symbol_count_ + kSymbolsPerMask - 1) / kSymbolsPerMask : 1;
+  }
+  std::uint32_t get_band_count() const {
+    return kWidth == RowWidth::kPartialMask ? std::min(symbol_count_, kBandCount) : kBandCount;
+  }
+  const StateId* get_row(std::size_t row) const { return targets_.data() + row * get_symbol_count(); }
+  Fingerprints* get_fingerprints(std::size_t row) const { return &fingerprints_[row * get_mask_count()]; }
+  Search& get_search(std::uint32_t row) { return searches_[row % searches_.size()]; }
+
+  /// Calls `visit(first_symbol, count)` for the symbols of each mask.
+  template <typename Visit>
+  HWY_INLINE void visit_masks(Visit visit) const {
+    if constexpr (kWidth == RowWidth::kPartialMask) return visit(0, symbol_count_ % kSymbolsPerMask);
+    if constexpr (kWidth == RowWidth::kFullMask) return visit(0, kSymbolsPerMask);
+    for (std::uint32_t first = 0; first < symbol_count_; first += kSymbolsPerMask) {
+      visit(first, std::min(kSymbolsPerMask, symbol_count_ - first));
+    }
+  }
+
+  /// Returns the low words of `count` `targets` for hash_targets. They may be in `storage`.
+  HWY_INLINE const std::uint32_t* pad_targets(const StateId* targets, std::uint32_t count,
+                                              std::array<std::uint32_t, kSymbolsPerMask>& storage) const {
+    const std::size_t remaining_count = targets_.data() + targets_.size() - targets;
+    if (kWordsPerId == 1 && (count == kSymbolsPerMask || remaining_count >= kSymbolsPerMask))
+      return reinterpret_cast<const std::uint32_t*>(targets);
+    storage = {};
+    std::transform(targets, targets + count, storage.begin(), get_low_bits);
+    return storage.data();
+  }
+
+  HWY_INLINE void list_candidates(std::uint32_t row) {
+    std::array<std::uint32_t, kBandCount> hashes;
+    for (std::uint32_t band = 0; band < kBandCount; ++band) hashes[band] = band * kMultipliers[1];
+    visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
+      std::array<std::uint32_t, kSymbolsPerMask> storage;
+      hash_targets(pad_targets(get_row(row) + first, count, storage), count,
+                   get_fingerprints(row)[first / kSymbolsPerMask], hashes);
+    });
+    Search& search = get_search(row);
+    search.is_skipped = literal_run_ >= kLiteralRunLength && row % kLiteralRunLength != 0;
+    if (search.is_skipped) return;
+    for (std::uint32_t band = 0; band < kBandCount; band += simd::Lanes(kBandTag)) {
+      simd::StoreU(
+          simd::ShiftRightSame(simd::LoadU(kBandTag, &hashes[band]), static_cast<int>(32 - slot_bits_)),
+          kBandTag, &search.slots[band]);
+    }
+    asm volatile("" : "+m"(search.slots));  // Loads are faster than extracting the lanes.
+    const std::uint16_t* band_rows = band_rows_.data();
+    for (std::uint32_t band = 0; band < get_band_count(); ++band)
+      __builtin_prefetch(get_fingerprints(search.candidates[band] = band_rows[search.slots[band]]));
+  }
+
+  HWY_INLINE void choose_reference(std::uint32_t row) {
+    const Search& search = get_search(row);
+    if (search.is_skipped) return;
+    const Fingerprints* fingerprints = get_fingerprints(row);
+    // The nearest of equally similar rows has the least cost.
+    const auto get_cost = [&](std::uint32_t candidate) HWY_ATTR {
+      std::uint32_t count = 0;
+      for (std::uint32_t mask = 0; mask < get_mask_count(); ++mask)
+        count += count_differences(fingerprints[mask], get_fingerprints(candidate)[mask]);
+      return (count << kMaxChunkBits) + row - candidate;
+    };
+    std::uint32_t cost = std::min(get_cost(row - std::min(row, 1U)), get_cost(row - std::min(row, 2U)));
+    for (std::uint32_t band = 0; band < get_band_count(); ++band)
+      cost = std::min(cost, get_cost(search.candidates[band]));
+    const std::uint32_t reference = row - cost % (1U << kMaxChunkBits);
+    packed_.references[row] = reference;
+    prefetch_targets(get_row(reference), get_symbol_count());
+    SymbolMask bands = 0;
+    for (std::uint32_t mask = 0; mask < get_mask_count(); ++mask)
+      bands |= find_different_bands(fingerprints[mask], get_fingerprints(reference)[mask]);
+    for (; bands != 0; bands &= bands - 1) band_rows_[search.slots[std::countr_zero(bands)]] = row;
+  }
+
+  HWY_INLINE void add_row(std::uint32_t row) {
+    const std::size_t first_patch = packed_.patch_offsets[row];
+    packed_.patch_targets.resize(first_patch + get_symbol_count());
+    packed_.patch_symbols.resize(first_patch + get_symbol_count());
+    StateId* targets = &packed_.patch_targets[first_patch];
+    std::uint16_t* symbols = &packed_.patch_symbols[first_patch];
+    const std::size_t set_count = packed_.symbol_sets.size();
+    std::uint32_t count =
+        get_search(row).is_skipped ? get_symbol_count() : write_patches(row, targets, symbols);
+    // A literal row has one patch per symbol, and encode_rows omits its symbols.
+    const bool is_literal = count > max_patch_count_;
+    if (is_literal) {
+      count = get_symbol_count();
+      packed_.references[row] = row;
+      packed_.symbol_sets.resize(set_count);
+      copy_values(get_row(row), count, targets);
+      std::iota(symbols, symbols + count, std::uint16_t{0});
+    }
+    literal_run_ = is_literal ? literal_run_ + 1 : 0;
+    packed_.patch_offsets[row + 1] = narrow_cast(first_patch + count);
+  }
+
+  /// Returns their count. Drops a reference that has no transition in common with `row`.
+  HWY_INLINE std::uint32_t write_patches(std::uint32_t row, StateId* patch_targets,
+                                         std::uint16_t* patch_symbols) {
+    const std::uint32_t reference = packed_.references[row];
+    bool uses_reference = false;
+    std::uint32_t patch_count = 0;
+    visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
+      const StateId* targets = get_row(row) + first;
+      SymbolMask mask = reference == row ? get_full_mask(count)
+                                         : find_differences(targets, get_row(reference) + first, count);
+      uses_reference |= mask != get_full_mask(count);
+      for (; mask != 0; ++patch_count) {
+        const unsigned symbol = std::countr_zero(mask);
+        const SymbolMask equal =
+            mask & find_value(targets, count, patch_targets[patch_count] = targets[symbol]);
+        if ((equal & (equal - 1)) == 0 || sets_.is_full()) [[likely]] {
+          patch_symbols[patch_count] = first + symbol;
+          mask &= mask - 1;
+        } else {
+          patch_symbols[patch_count] = sets_.add_set({equal, first});
+          mask ^= equal;
+        }
+      }
+    });
+    if (!uses_reference) packed_.references[row] = row;
+    return patch_count;
+  }
+
+  std::span<const StateId> targets_;
+  std::uint32_t symbol_count_;
+  std::uint32_t max_patch_count_;  ///< A row that needs more becomes literal.
+  unsigned slot_bits_;
+  PackedRows& packed_;
+  decltype(hwy::AllocateAligned<Fingerprints>(0)) fingerprints_;
+  Buffer<std::uint16_t> band_rows_;  ///< A direct-mapped cache, by the hash of a band.
+  std::uint32_t literal_run_ = 0;
+  std::array<Search, std::bit_ceil(kPatchLag + 1)> searches_;
+  SymbolSetTable sets_;
+};
+
+template <RowWidth kWidth>
+HWY_FLATTEN void run_packer(const DenseRows& rows, std::uint32_t max_patch_count, PackedRows& packed) {
+  RowPacker<kWidth>(rows, max_patch_count, packed).pack_all_rows();
+}
+
+}  // namespace
+
+void find_patches(const DenseRows& rows, std::uint32_t max_patch_count, PackedRows& packed) {
+  if (rows.symbol_count < kSymbolsPerMask)
+    return run_packer<RowWidth::kPartialMask>(rows, max_patch_count, packed);
+  if (rows.symbol_count == kSymbolsPerMask)
+    return run_packer<RowWidth::kFullMask>(rows, max_patch_count, packed);
+  run_packer<RowWidth::kSeveralMasks>(rows, max_patch_count, packed);
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+HWY_EXPORT(find_patches);
+
+void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress) {
+  assert(rows.get_row_count() <= 1U << kMaxChunkBits);
+  packed.symbol_count = rows.symbol_count;
+  packed.labels.clear();
+  packed.labels.append(rows.labels);
+  packed.references.resize(rows.get_row_count());
+  packed.patch_offsets.assign(rows.get_row_count() + 1, 0);
+  // With this many patches, a row and its symbol sets take about as many bytes as a literal row.
+  const std::uint32_t max_patch_count = compress ? 7 * rows.symbol_count / 8 : rows.symbol_count / 2;
+  HWY_DYNAMIC_DISPATCH(find_patches)(rows, max_patch_count, packed);
+  packed.patch_targets.resize(packed.patch_offsets.back());
+  packed.patch_symbols.resize(packed.patch_offsets.back());
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
+#endif
