@@ -25,6 +25,9 @@ enum StateFlag : std::uint8_t {
   kHasRisen = 8,
   /// Set by the split: the round before this one renumbered the state.
   kWasRenumbered = 16,
+  /// Set or cleared by the split for each touched state: another member adds the records of its subblock to
+  /// the certificate. A recovery clears it.
+  kIsDuplicate = 32,
   kIsKnownAlone = 32,      ///< A closure of this epoch has told the state's region of kIsAlone.
   kHasClosureRecord = 64,  ///< Temporary, within a closure.
 };

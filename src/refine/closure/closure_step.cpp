@@ -51,6 +51,7 @@ ClosureStep::ClosureStep(Regions& regions, SweepStates& states)
 LocalCount ClosureStep::run_step(CertificateRecorder& recorder) {
   recorder.start_round(JumpRule::kDistance);
   for_each_source(states_, [&](LocalIndex index) {
+    if ((states_.flags[index] & kIsDuplicate) != 0) return;
     recorder.add_record(RecordKind::kSource, states_.blocks[index], widen_value(states_.values[index]));
   });
   closure_.solve_equation();

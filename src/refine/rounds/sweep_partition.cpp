@@ -74,6 +74,7 @@ LocalCount SweepPartition::apply_split(BlockSplit& split, RoundLog& log) {
   LocalCount change_count = 0;
   split.apply_assignments([&](std::span<TouchedState> states, std::span<const Assignment> assignments) {
     std::array<MemberUpdate, kUpdateGroupSize> updates;
+    Buffer<bool> is_key_used(assignments.size(), false);
     for (std::size_t first = 0; first < states.size(); first += kUpdateGroupSize) {
       MemberUpdate* end = updates.data();
       // Whether a state gets a new block is unpredictable, so this loop does not branch on it.
@@ -89,8 +90,11 @@ LocalCount SweepPartition::apply_split(BlockSplit& split, RoundLog& log) {
         parent_blocks[index] = BlockId(select_value<StateId>(is_new, old_block, parent_blocks[index]));
         child_indexes[index] = assignment.child_index;
         source_radii[index] = static_cast<Radius>(assignment.radius);
+        const unsigned is_duplicate =
+            assignment.is_duplicate | unsigned{std::exchange(is_key_used[states[item].key_index], true)};
+        const std::uint8_t old_flags = (flags[index] & ~kIsDuplicate) | is_duplicate * kIsDuplicate;
         flags[index] = select_value<std::uint8_t>(
-            has_effect, (flags[index] & ~kSizeFlags) | get_class_flags(assignment.size_class), flags[index]);
+            has_effect, (old_flags & ~kSizeFlags) | get_class_flags(assignment.size_class), old_flags);
         *end = {shard_.get_state(index), blocks[index], assignment.size_class};
         end += static_cast<std::size_t>(has_effect);
         change_count += static_cast<LocalCount>(is_new);

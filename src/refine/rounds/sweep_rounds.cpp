@@ -60,7 +60,11 @@ class SweepRounds {
     }
     states_.values = {};
     const LocalCount change_count = split_blocks(std::move(keys));
-    rounds_.finish_records([&](LocalIndex index) { return states_.blocks[index]; });
+    // A path hash stages only the values that are read, which need not include that of the elected member.
+    const std::uint8_t skipped_flags = rule && rule->rule == JumpRule::kDistance ? kIsDuplicate : 0;
+    rounds_.finish_records([&](LocalIndex index) {
+      return (states_.flags[index] & skipped_flags) != 0 ? kNoBlock : states_.blocks[index];
+    });
     if (!rounds_.is_last_round(totals_.new_block_count)) push_child_indexes(change_count, risen_count);
     rounds_.finish_round(totals_.new_block_count, totals_.renumbered_size);
     if (has_long_rounds()) rounds_.log.flush_rounds();

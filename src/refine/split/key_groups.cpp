@@ -204,7 +204,7 @@ KeyGroups find_changed_subblocks(std::vector<Buffer<Key>> messages, const BlockT
   for (std::size_t index = is_kept.size(); index-- > 0;) {
     kept_index -= static_cast<std::size_t>(is_kept[index]);
     subblocks[index] = select_value<std::uint32_t>(is_kept[index], subblocks[kept_index],
-                                                   narrow_cast(groups.subblocks.size()));
+                                                   narrow_cast(groups.subblocks.size() + index - kept_index));
   }
   return groups;
 }

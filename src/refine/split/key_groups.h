@@ -43,7 +43,7 @@ class KeyGrouper {
  public:
   /// `messages` are indexed by source rank. If `block_table` is not null, it has all light blocks of the
   /// keys, and most of those that provably stay as they are get no subblock: their keys refer to
-  /// `subblocks.size()`.
+  /// an index of their own, from `subblocks.size()` on.
   KeyGroups group_keys(std::vector<Buffer<Key>> messages, const BlockTable* block_table = nullptr);
 
  private:

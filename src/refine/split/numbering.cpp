@@ -16,8 +16,8 @@ constexpr std::array<std::array<SizeClass, 3>, 2> kSizeClasses{
 Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,
                                     StateCount heavy_block_size) {
   const std::span<const Subblock> subblocks = groups.subblocks;
-  Buffer<Assignment> assignments(subblocks.size() + 1);
-  assignments.back() = kUnchangedAssignment;
+  Buffer<Assignment> assignments(subblocks.size() + groups.omitted_block_count);
+  std::fill(assignments.begin() + subblocks.size(), assignments.end(), kUnchangedAssignment);
   std::size_t tally = 0;
   StateCount numbered_count = 0;  // In this tally, as is the following.
   StateCount retained_count = 0;
@@ -36,16 +36,27 @@ Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const Num
     assignments[index] =
         Assignment{decision.base * (1 - is_retained),
                    (decision.earlier_child_count + numbered_count) * (1 - is_retained),
-                   kSizeClasses[is_retained][size_level], select_value(is_retained == 0, radius, 0U)};
+                   kSizeClasses[is_retained][size_level], 0, select_value(is_retained == 0, radius, 0U)};
   }
   return assignments;
 }
 
-Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<const Assignment> subblock_assignments) {
+Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<Assignment> subblock_assignments,
+                               Rank first_source) {
   Outbox<Assignment> assignments(groups.key_counts.size());
-  groups.for_each_source([&](Rank source, std::span<const std::uint32_t> subblocks) {
-    gather_values(subblock_assignments, subblocks, std::identity{}, assignments[source]);
-  });
+  for (const bool is_wrapped : {false, true}) {
+    groups.for_each_source([&](Rank source, std::span<const std::uint32_t> subblocks) {
+      if ((source < first_source) != is_wrapped) return;
+      Buffer<Assignment>& message = assignments[source] = Buffer<Assignment>(subblocks.size());
+      for (std::size_t index = 0; index < subblocks.size(); ++index) {
+        __builtin_prefetch(
+            &subblock_assignments[subblocks[std::min(index + kPrefetchDistance, subblocks.size() - 1)]], 1);
+        Assignment& assignment = subblock_assignments[subblocks[index]];
+        message[index] = assignment;
+        assignment.is_duplicate = 1;
+      }
+    });
+  }
   return assignments;
 }
 

@@ -37,11 +37,13 @@ struct Assignment {
   PackedId child_index;  ///< From 1, among the new blocks of the old one. 0 if the states keep their block.
   /// Of the new block. If there is none, kSingleton or else kLight, which stands for no change.
   SizeClass size_class : 2;
-  std::uint32_t radius : 30;  ///< The least Key::radius of the new block, or 0 if there is none.
+  /// Set for all keys of a subblock but one, whose rank adds the subblock's records to the certificate.
+  std::uint32_t is_duplicate : 1;
+  std::uint32_t radius : 29;  ///< The least Key::radius of the new block, or 0 if there is none.
 };
 
 /// The states keep their block, which may still split.
-inline constexpr Assignment kUnchangedAssignment{0, 0, SizeClass::kLight, 0};
+inline constexpr Assignment kUnchangedAssignment{0, 0, SizeClass::kLight, 0, 0};
 
 /// The untouched remainder of `block` becomes a new block.
 struct RemainderMove {
@@ -93,7 +95,7 @@ inline Numbering::Outcome Numbering::number_block(StateCount weighted_size, std:
   const StateCount retained_size =
       select_value(has_retained_subblock != 0, largest->largest_subblock_size, remainder_size);
   const Assignment remainder_assignment{new_block_count - 1, has_remainder & has_retained_subblock,
-                                        classify_new_block(remainder_size, heavy_block_size), 0};
+                                        classify_new_block(remainder_size, heavy_block_size), 0, 0};
   StateCount child_count = remainder_assignment.child_index;
   for (const Tally& tally : tallies) {
     const StateCount retained_count = &tally == largest ? has_retained_subblock : 0;
@@ -106,12 +108,14 @@ inline Numbering::Outcome Numbering::number_block(StateCount weighted_size, std:
   return {retained_size, remainder_size, remainder_assignment};
 }
 
-/// Returns the assignment of each subblock of `groups`, and then one for the blocks that they omit.
+/// Returns the assignment of each subblock of `groups`, and then one for each block that they omit.
 /// `decisions` has an element for each tally.
 Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,
                                     StateCount heavy_block_size);
 
-/// Returns the assignment of each key of `groups`, in the shape of the messages.
-Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<const Assignment> subblock_assignments);
+/// Returns the assignment of each key of `groups`, in the shape of the messages. In the cyclic order of the
+/// sources from `first_source`, each key of a subblock but the first is a duplicate.
+Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<Assignment> subblock_assignments,
+                               Rank first_source);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

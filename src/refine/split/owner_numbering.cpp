@@ -82,7 +82,9 @@ class SpreadTallies {
 }  // namespace
 
 StoredGroups::StoredGroups(KeyGroups groups, SpillStore& store)
-    : key_counts(std::move(groups.key_counts)), heavy_indexes(std::move(groups.heavy_tallies)) {
+    : key_counts(std::move(groups.key_counts)),
+      omitted_block_count(groups.omitted_block_count),
+      heavy_indexes(std::move(groups.heavy_tallies)) {
   for (const std::uint32_t index : heavy_indexes) heavy_tallies.push_back(groups.tallies[index]);
   if (groups.subblocks.capacity() > kMaxSpareSubblockCount + groups.subblocks.size())
     groups.subblocks.shrink_to_fit();
@@ -94,6 +96,7 @@ StoredGroups::StoredGroups(KeyGroups groups, SpillStore& store)
 std::pair<KeyGroups, Buffer<Assignment>> StoredGroups::take_assignments(StateCount heavy_block_size) {
   KeyGroups groups{std::move(key_counts), key_subblocks.take_values(), subblocks.take_values(),
                    tallies.take_values()};
+  groups.omitted_block_count = omitted_block_count;
   Buffer<NumberingDecision> all_decisions = decisions.take_values();
   for (std::size_t index = 0; index < spread_decisions.size(); ++index)
     all_decisions[heavy_indexes[index]] = spread_decisions[index];

@@ -18,6 +18,7 @@ struct StoredGroups {
   std::pair<KeyGroups, Buffer<Assignment>> take_assignments(StateCount heavy_block_size);
 
   Buffer<std::uint32_t> key_counts;
+  std::size_t omitted_block_count;
   Buffer<std::uint32_t> heavy_indexes;         ///< KeyGroups::heavy_tallies.
   Buffer<Tally> heavy_tallies;                 ///< Copies of the tallies at `heavy_indexes`.
   Buffer<NumberingDecision> spread_decisions;  ///< If not empty, they replace those at `heavy_indexes`.
