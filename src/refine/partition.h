@@ -5,7 +5,6 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 struct StateBlock {
-  PackedId state = kNoState;
   BlockId block = kNoBlock;                 ///< kNoBlock for an unreachable state.
   BlockId parent_block = kNoBlock;          ///< The block that `block` split from.
   SizeClass size_class = SizeClass::kLeaf;  ///< kLeaf for an unreachable state.

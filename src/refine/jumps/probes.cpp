@@ -110,7 +110,7 @@ std::uint64_t count_slow_states(const JumpScope& scope, std::uint64_t min_round_
   Buffer<KeyedCount> departures;
   for (LocalIndex index{}; index < scope.shard.local_state_count; ++index) {
     const StateBlock member = scope.partition.get_state_block(index);
-    if (member.size_class != SizeClass::kLeaf && mix_bits(member.state) % kSampleSpacing == 0)
+    if (member.size_class != SizeClass::kLeaf && mix_bits(scope.shard.get_state(index)) % kSampleSpacing == 0)
       members.push_back({member.block, 1});
     if (scope.is_newest(member.block)) departures.push_back({member.parent_block, 1});
   }

@@ -38,7 +38,7 @@ class RankPartition {
   StateBlock get_state_block(LocalIndex index) const {
     const Position position = get_local_position(index);
     const BlockMembership member = members_[position];
-    return StateBlock{get_state(position), member.block, parent_blocks_[position], member.size_class};
+    return StateBlock{member.block, parent_blocks_[position], member.size_class};
   }
 
   Partition copy_partition() const;

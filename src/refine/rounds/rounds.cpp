@@ -14,9 +14,8 @@ Partition restore_partition(const RoundSequence& rounds, const Bitmap& is_reacha
       rounds.reachable_count < context.options.heavy_block_size ? SizeClass::kLight : SizeClass::kHeavy;
   Partition partition(context.shard.local_state_count);
   for (LocalIndex index{}; index < partition.size(); ++index) {
-    const StateId state = context.shard.get_state(index);
-    partition[index] = is_reachable.test_bit(index) ? StateBlock{state, kRootBlock, kNoBlock, root_class}
-                                                    : StateBlock{state};
+    partition[index] =
+        is_reachable.test_bit(index) ? StateBlock{kRootBlock, kNoBlock, root_class} : StateBlock{};
   }
   if (context.checkpoint.progress.round > 0) replay_log(context, partition, rounds.recorder);
   return partition;

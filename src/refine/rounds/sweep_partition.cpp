@@ -111,7 +111,7 @@ Partition SweepPartition::take_partition() {
   states_ = {};
   Partition partition(states.blocks.size());
   for (LocalIndex index{}; index < partition.size(); ++index) {
-    partition[index] = {shard_.get_state(index), states.blocks[index], states.parent_blocks[index],
+    partition[index] = {states.blocks[index], states.parent_blocks[index],
                         get_size_class(states.flags[index])};
   }
   return partition;
