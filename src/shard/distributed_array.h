@@ -10,18 +10,25 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 /// Whether a DistributedArray is one array that all ranks access in place.
 inline bool shares_arrays(const Shard& shard) { return shard.rank_count == 1 || shard.profile.shares_memory; }
 
-/// Collective. Returns an uninitialized array: that of rank 0 on all ranks if shares_arrays(shard). It lives
-/// as long as any rank refers to it.
+/// Collective. Returns the result of `make_object`: that of rank 0 on all ranks if shares_arrays(shard). It
+/// lives as long as any rank refers to it.
+template <typename Object>
+std::shared_ptr<Object> share_object(const Shard& shard, const auto& make_object) {
+  using Pointer = std::shared_ptr<Object>;
+  if (!shard.profile.shares_memory) return std::make_shared<Object>(make_object());
+  const Pointer own_object = shard.rank == 0 ? std::make_shared<Object>(make_object()) : nullptr;
+  Pointer object;
+  shard.communicator.visit_shared_memory(std::as_bytes(std::span(&own_object, 1)),
+                                         [&](std::span<const ByteSpan> memory) {
+                                           object = *reinterpret_cast<const Pointer*>(memory[0].data());
+                                         });
+  return object;
+}
+
+/// Collective. Returns an uninitialized array, as share_object does.
 template <typename Value>
 std::shared_ptr<Buffer<Value>> allocate_shared_array(const Shard& shard, std::size_t size) {
-  using Pointer = std::shared_ptr<Buffer<Value>>;
-  if (!shard.profile.shares_memory) return std::make_shared<Buffer<Value>>(size);
-  const Pointer own_array = shard.rank == 0 ? std::make_shared<Buffer<Value>>(size) : nullptr;
-  Pointer array;
-  shard.communicator.visit_shared_memory(
-      std::as_bytes(std::span(&own_array, 1)),
-      [&](std::span<const ByteSpan> memory) { array = *reinterpret_cast<const Pointer*>(memory[0].data()); });
-  return array;
+  return share_object<Buffer<Value>>(shard, [=] { return Buffer<Value>(size); });
 }
 
 /// An array with one element per state, which `Layout` assigns to the ranks in ranges.

@@ -59,7 +59,8 @@ class BatchBuilder {
   }
 
   void end_batch() {
-    if (!tasks_.empty()) processor_.process_batch(std::exchange(tasks_, {}));
+    if (!tasks_.empty()) processor_.process_batch(tasks_);
+    tasks_.clear();
     patch_count_ = 0;
   }
 
@@ -115,12 +116,12 @@ class TaskRunner {
     const std::vector<Rank> victims = list_victims(shard_);
     RankSpeeds& speeds = *shard_.rank_speeds;
     const auto slow_victim = std::ranges::find_if(victims, [&](Rank rank) { return speeds.is_slow(rank); });
-    const RankSpeeds::Times own_times = slow_victim == victims.end() || speeds.is_slow(shard_.rank) ||
-                                                shares_arrays(shard_) || !processor_.has_room_for_theft()
-                                            ? process_own_tasks()
-                                            : process_own_tasks_during_theft(*slow_victim);
+    const RankSpeeds::Times own_times =
+        slow_victim == victims.end() || speeds.is_slow(shard_.rank) || shares_arrays(shard_)
+            ? process_own_tasks()
+            : process_own_tasks_during_theft(*slow_victim);
     for (const Rank victim : victims) {
-      while (processor_.has_room_for_theft() && process_stolen_tasks(victim, fetch_tasks(victim))) continue;
+      while (process_stolen_tasks(victim, fetch_tasks(victim))) continue;
     }
     speeds.update_speeds(shard_.communicator, own_times);
   }

@@ -149,10 +149,14 @@ PieceTask make_piece_task(ChunkTask chunk) {
 }
 
 TaskProcessor ChunkChecker::make_processor(std::size_t batch_bytes) const {
-  const auto process_batch = [this](std::span<const PieceTask> tasks) {
+  const auto process_batch = [this](std::span<PieceTask> tasks) {
     context.shard.report_step({"checking the result", tasks[0].first_state, context.shard.shape.state_count,
                                /*later_sweep_count=*/0});
     check_rows(*this, tasks);
+    for (PieceTask& task : tasks) {
+      for (TaskPiece& piece : std::span(task.pieces).first(get_header(task).input_piece_count))
+        piece.rows.reset();
+    }
     check_subblocks(*this, tasks);
   };
   return {std::bind_front(decode_piece, std::cref(context)), process_batch, batch_bytes / kBytesPerPatch,

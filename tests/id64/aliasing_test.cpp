@@ -87,8 +87,11 @@ TEST(AliasingTest, PairHashes) {
 TEST(AliasingTest, SplitsOfTheVerifier) {
   expect_all_bits_count([](StateId parent) { return verify::SplitCount{parent, 1, 1}.get_key(); });
   const verify::MultisetHasher multiset(ByteReader(verify::draw_multiset_key(1)), 1);
-  expect_all_bits_count([&](StateId parent) { return multiset.hash_element(parent, 1, {}); });
-  expect_all_bits_count([&](StateCount count) { return (multiset.hash_element(0, 1, {}) * count).products; });
+  const auto hash_element = [&](verify::MultisetElement element) {
+    return multiset.hash_elements({&element, 1}).products;
+  };
+  expect_all_bits_count([&](StateId parent) { return hash_element({parent, 1, {}}); });
+  expect_all_bits_count([&](StateCount count) { return hash_element({0, 1, {}, count}); });
 }
 
 TEST(AliasingTest, SignaturesOfTheVerifier) {
@@ -96,7 +99,8 @@ TEST(AliasingTest, SignaturesOfTheVerifier) {
   const auto hash_target = [&](StateId block) {
     const verify::AncestorForest forest{.nodes = {{block, verify::kRootBirth, 0, 0}}};
     const std::array<verify::NodeHandle, 1 + kRowPadding> targets{};
-    return verify::BlockHasher(forest, multiset.get_linear_hasher(), 1).hash_blocks(targets.data(), 5);
+    verify::BlockHasher hasher(forest, multiset.get_linear_hasher(), 1);
+    return hasher.hash_blocks(targets.data(), 5);
   };
   expect_all_bits_count([&](StateId block) { return hash_target(block).earlier; });
   expect_all_bits_count([&](StateId block) { return hash_target(block).later; });

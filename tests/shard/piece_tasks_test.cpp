@@ -59,29 +59,6 @@ TEST(PieceTasksTest, OtherRanksTakeTheTasksOfABlockedRank) {
   }
 }
 
-TEST(PieceTasksTest, RankWithoutRoomStealsNothing) {
-  MemoryStore store(/*is_remote=*/true);
-  const Placement placement({kRankCount * kTasksPerRank, 1, 0}, kRankCount);
-  std::atomic<StateId> finished_count = 0;
-  run_in_process(kRankCount, [&](Communicator& communicator) {
-    const Shard shard(communicator, store, placement);
-    shard.rank_speeds->update_speeds(communicator,
-                                     {.processor = std::chrono::seconds(shard.rank == 0 ? 3 : 1)});
-    const auto process_batch = [&](std::span<const PieceTask> tasks) {
-      EXPECT_TRUE(
-          wait_until([&] { return shard.rank != 0 || finished_count >= (kRankCount - 1) * kTasksPerRank; }));
-      EXPECT_TRUE(std::ranges::none_of(tasks, &PieceTask::is_stolen));
-      finished_count += tasks.size();
-    };
-    run_piece_tasks(shard, make_tasks(store, shard.rank),
-                    {.decode_piece = check_piece,
-                     .process_batch = process_batch,
-                     .max_batch_patch_count = 1000,
-                     .has_room_for_theft = [] { return false; }});
-  });
-  EXPECT_EQ(finished_count, kRankCount * kTasksPerRank);
-}
-
 TEST(PieceTasksTest, SlowRankSendsTasksWhileOthersProcessTheirOwn) {
   MemoryStore store(/*is_remote=*/true);
   const Placement placement({kRankCount * kTasksPerRank, 1, 0}, kRankCount);

@@ -34,6 +34,14 @@ void run_on_instruction_sets(const auto& test) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+LinearHash hash_targets(const LinearHasher& hasher, std::span<const StateId> targets) {
+  Buffer<StateId> row{0};
+  row.append(targets);
+  Buffer<LinearHash> hashes;
+  hasher.hash_rows(std::span(row).first(1 + hasher.get_symbol_count()), hashes);
+  return hashes[0];
+}
+
 TEST(RowWalkTest, VisitsEachRowOnceWithItsTargets) {
   run_on_instruction_sets([] {
     std::mt19937 random(1);
@@ -95,7 +103,7 @@ TEST(LinearHasherTest, DependsOnEachWordAndOnNoPadding) {
       for (std::uint32_t symbol = 0; symbol < symbol_count + kRowPadding; ++symbol) {
         std::vector<StateId> targets(symbol_count + kRowPadding);
         targets[symbol] = 1;
-        hashes.insert(hasher.hash_targets(targets.data()).sums);
+        hashes.insert(hash_targets(hasher, targets).sums);
       }
     });
     for (std::uint32_t word = 0; word < 2 * kMaxLaneCount; ++word) {
@@ -105,6 +113,43 @@ TEST(LinearHasherTest, DependsOnEachWordAndOnNoPadding) {
     }
     EXPECT_EQ(hashes.size(), 2 + symbol_count + 2 * kMaxLaneCount);
   }
+}
+
+TEST(MultisetHasherTest, DependsOnEachBitOfAnElement) {
+  const MultisetHasher hasher(ByteReader(draw_multiset_key(1)), 1);
+  std::set<decltype(MultisetHash::products)> hashes;
+  const auto add_element = [&](const MultisetElement& element) {
+    EXPECT_TRUE(hashes.insert(hasher.hash_elements({&element, 1}).products).second);
+  };
+  add_element({0, 0, {}});
+  for (unsigned bit = 0; bit < 64; ++bit) {
+    const std::uint64_t value = std::uint64_t{1} << bit;
+    if (bit < 32) add_element({0, get_low_bits(value), {}});
+    if (bit < 8 * sizeof(StateId)) add_element({static_cast<StateId>(value), 0, {}});
+    for (const LinearHash content : {LinearHash{{value, 0, 0}}, {{0, value, 0}}, {{0, 0, value}}})
+      add_element({0, 0, content});
+  }
+}
+
+TEST(MultisetHasherTest, ACountEqualsAsManyCopiesInAnyOrder) {
+  const MultisetHasher hasher(ByteReader(draw_multiset_key(1)), 1);
+  std::mt19937_64 random(1);
+  std::vector<MultisetElement> counted;
+  std::vector<MultisetElement> copies;
+  for (StateCount count = 0; count < 40; ++count) {
+    const MultisetElement element{kNoState - count, UINT32_MAX, {{random(), UINT64_MAX, random()}}};
+    copies.insert(copies.end(), count, element);
+    counted.emplace_back(element).count = count;
+  }
+  std::ranges::shuffle(copies, random);
+  MultisetBuilder builder(hasher);
+  for (const MultisetElement& element : copies) {
+    builder.add_element(element);
+    builder.add_element(element, /*is_selected=*/false);
+  }
+  const MultisetHash hash = builder.take_hash();
+  EXPECT_EQ(hash, hasher.hash_elements(counted));
+  EXPECT_EQ(hash.size, copies.size());
 }
 
 TEST(BlockHasherTest, HashesTheBlocksOfBothRoundsInAnyOrder) {
@@ -123,7 +168,7 @@ TEST(BlockHasherTest, HashesTheBlocksOfBothRoundsInAnyOrder) {
           std::vector<StateId> blocks;
           for (const StateId target : row)
             blocks.push_back(forest.find_ancestor(&forest.nodes[target], birth)->block);
-          return multiset.get_linear_hasher().hash_targets(blocks.data());
+          return hash_targets(multiset.get_linear_hasher(), blocks);
         };
         std::vector<NodeHandle> targets(row.begin(), row.end());
         targets.resize(row.size() + kRowPadding, random());

@@ -35,7 +35,10 @@ class MutationTest : public testing::Test {
   /// In some calls, expects the same verdict after resuming with other options.
   std::string get_verdict(StoredProof& stored) {
     const auto draw_options = [&] {
-      return RunOptions{1 + draw_below(4), std::size_t{draw_below(3)} * 40 * stored.input.shape.state_count};
+      RunOptions options{1 + draw_below(4), std::size_t{draw_below(3)} * 40 * stored.input.shape.state_count};
+      // Ranks that share memory then fetch their ancestors too.
+      if (draw_below(4) == 0) options.memory.budget_bytes = 0;
+      return options;
     };
     std::vector<Bytes> saves;
     RunOptions options = draw_options();

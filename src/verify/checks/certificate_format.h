@@ -50,7 +50,7 @@ struct LocalCertificate {
   Buffer<Record> records;
 };
 
-/// Reads `pieces`, and checks all but the order of births, which Ancestry checks, and the number of roots,
+/// Reads `pieces`, and checks all but the order of births, which lineage.h checks, and the number of roots,
 /// which it adds to the totals. Not collective.
 LocalCertificate read_certificate(const Context& context, const OutputPieces& pieces);
 

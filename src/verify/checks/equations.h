@@ -2,7 +2,7 @@
 // of each round with a rule (automaton/certificate.h).
 #pragma once
 
-#include "verify/kernels/ancestry.h"
+#include "verify/kernels/ancestor_forest.h"
 #include "verify/kernels/linear_hash.h"
 #include "verify/kernels/rule_index.h"
 

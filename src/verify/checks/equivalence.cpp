@@ -4,39 +4,34 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-LinearHash EquivalenceCheck::hash_row(const RowWindow<StateId>& window, std::size_t index) const {
-  const LinearHasher& hasher = hasher_.get_linear_hasher();
-  return hasher.hash_label(window.steps[index].label) + hasher.hash_targets(window.get_targets(index));
-}
-
 void EquivalenceCheck::add_output_rows(const RowWindow<StateId>& window) {
-  for (const WalkStep& step : window.steps) {
-    __builtin_prefetch(&member_counts_[step.row]);
-    __builtin_prefetch(&output_hashes_[step.row], /*rw=*/1);
-  }
-  for (std::size_t index = 0; index < window.steps.size(); ++index) {
-    const std::uint32_t row = window.steps[index].row;
-    const LinearHash hash = output_hashes_[row] = hash_row(window, index);
-    if (member_counts_[row] != 0)
-      sums_.expected_members +=
-          hasher_.hash_element(first_output_state_ + row, 0, hash) * member_counts_[row];
+  for (const WalkStep& step : window.steps) __builtin_prefetch(&member_counts_[step.row]);
+  hasher_.hash_rows(window.table, window_hashes_);
+  for (const LinearHash* hash = window_hashes_.data(); const WalkStep& step : window.steps) {
+    const StateCount count = member_counts_[step.row];
+    expected_members_.add_element({first_output_state_ + step.row, 0, *hash, count}, count != 0);
+    output_hashes_[step.row] = *hash++;
   }
 }
 
 void EquivalenceCheck::check_members(const InputPiece& piece, const RowWindow<StateId>& window) {
-  for (const WalkStep& step : window.steps) {
-    const std::size_t output_row = piece.output_states[step.row] - first_output_state_;
-    __builtin_prefetch(output_hashes_.data() + std::min(output_row, output_hashes_.size()));
-  }
-  for (std::size_t index = 0; index < window.steps.size(); ++index) {
-    const StateId output_state = piece.output_states[window.steps[index].row];
-    if (output_state == kNoState) continue;
-    const LinearHash hash = hash_row(window, index);
-    if (output_state < first_output_state_) {
-      sums_.distant_members += hasher_.hash_element(output_state, 0, hash);
-    } else if (hash != output_hashes_[output_state - first_output_state_]) {
+  // The numbering check leaves only the distant and the unreachable states outside the piece.
+  const auto get_output_row = [&](StateId output_state) {
+    return std::min<std::size_t>(output_state - first_output_state_, member_counts_.size());
+  };
+  for (const WalkStep& step : window.steps)
+    __builtin_prefetch(&output_hashes_[get_output_row(piece.output_states[step.row])]);
+  hasher_.hash_rows(window.table, window_hashes_);
+  for (const LinearHash* hash = window_hashes_.data(); const WalkStep& step : window.steps) {
+    const StateId output_state = piece.output_states[step.row];
+    const bool is_distant = output_state < first_output_state_;
+    distant_members_.add_element({output_state, 0, *hash}, is_distant);
+    // A product replaces an unpredictable branch.
+    const auto& [left, right] = std::pair(hash++->sums, output_hashes_[get_output_row(output_state)].sums);
+    const std::uint64_t difference = (left[0] ^ right[0]) | (left[1] ^ right[1]) | (left[2] ^ right[2]);
+    if (difference * static_cast<std::uint64_t>(!is_distant) != 0 && output_state != kNoState) {
       fail_check("output state {} and its members have different rows, such as that of state {}",
-                 output_state, piece.first_state + window.steps[index].row);
+                 output_state, piece.first_state + step.row);
     }
   }
 }
@@ -49,6 +44,8 @@ void EquivalenceCheck::check_piece(const InputPiece& piece, std::span<const Stat
     sums_.checksum += checksum_table(states, window.table);
   });
   walk.visit_states(mapped_targets, [&](const RowWindow<StateId>& window) { check_members(piece, window); });
+  sums_.distant_members += distant_members_.take_hash();
+  sums_.expected_members += expected_members_.take_hash();
 }
 
 void EquivalenceCheck::check_totals(const Context& context, const Totals& totals) {

@@ -16,11 +16,13 @@ class EquivalenceCheck {
   /// `member_counts` has the number of distant members of each output state whose representative is in the
   /// chunk, from `first_output_state` on.
   EquivalenceCheck(const Context& context, StateId first_output_state, std::span<const StateId> member_counts)
-      : hasher_(context.progress.get_hasher()),
+      : hasher_(context.progress.get_hasher().get_linear_hasher()),
         sums_(context.progress.totals.input),
         first_output_state_(first_output_state),
         member_counts_(member_counts),
-        output_hashes_(member_counts.size()) {}
+        output_hashes_(member_counts.size() + 1, {}),
+        distant_members_(context.progress.get_hasher()),
+        expected_members_(context.progress.get_hasher()) {}
 
   /// All rows of those output states precede the input pieces.
   void add_output_rows(const RowWindow<StateId>& window);
@@ -32,14 +34,16 @@ class EquivalenceCheck {
   static void check_totals(const Context& context, const Totals& totals);
 
  private:
-  LinearHash hash_row(const RowWindow<StateId>& window, std::size_t index) const;
   void check_members(const InputPiece& piece, const RowWindow<StateId>& window);
 
-  const MultisetHasher& hasher_;
+  const LinearHasher& hasher_;
   InputSums& sums_;
   StateId first_output_state_;
   std::span<const StateId> member_counts_;
-  Buffer<LinearHash> output_hashes_;
+  Buffer<LinearHash> output_hashes_;  ///< A further one stands for any other output state.
+  Buffer<LinearHash> window_hashes_;
+  MultisetBuilder distant_members_;
+  MultisetBuilder expected_members_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

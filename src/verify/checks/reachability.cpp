@@ -103,15 +103,12 @@ void ReachabilityCheck::find_source_depths(const InputPiece& piece,
 void ReachabilityCheck::mark_proved(std::span<const std::uint32_t> indexes,
                                     std::span<const SearchDepth> source_depths) const {
   const SearchDepth* depths = depths_ ? depths_->get_memory().data() : nullptr;
-  // A second address replaces an unpredictable branch. Needless stores would make the ranks contend for the
-  // cache line of a hot state.
-  std::uint8_t unused_flag = 0;
-  const std::array addresses{&unused_flag, is_unproved_.get_memory().data()};
+  std::uint8_t* flags = is_unproved_.get_memory().data();
   for (std::size_t request = 0; request < indexes.size(); ++request) {
     const std::size_t index = indexes[request];
-    const auto is_proved =
-        static_cast<std::size_t>(source_depths[request] < (depths == nullptr ? 1 : depths[index]));
-    std::atomic_ref(addresses[is_proved][is_proved * index]).store(0, std::memory_order_relaxed);
+    // Most targets are proved already. Needless stores would make the ranks contend for their cache lines.
+    if (read_flag(flags[index]) && source_depths[request] < (depths == nullptr ? 1 : depths[index]))
+      std::atomic_ref(flags[index]).store(0, std::memory_order_relaxed);
   }
 }
 
@@ -119,6 +116,10 @@ Buffer<StateId> ReachabilityCheck::map_targets(std::span<const InputPiece> piece
   std::size_t patch_count = 0;
   for (const InputPiece& piece : pieces) patch_count += piece.rows.patch_targets.size();
   Buffer<SearchDepth> source_depths(patch_count);
+  if (pieces.size() == 1) {
+    find_source_depths(pieces[0], source_depths);
+    return lookup_->fetch_values(pieces[0].rows.patch_targets, source_depths);
+  }
   Buffer<StateId> targets;
   targets.reserve(patch_count);
   for (const InputPiece& piece : pieces) {

@@ -12,21 +12,6 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
-/// Returns, for each piece, its states and then its patch targets.
-Buffer<StateId> list_requested_states(std::span<const SignaturePiece> pieces) {
-  std::size_t count = 0;
-  for (const SignaturePiece& piece : pieces)
-    count += piece.rows.get_row_count() + piece.rows.patch_targets.size();
-  Buffer<StateId> states;
-  states.reserve(count);
-  for (const SignaturePiece& piece : pieces) {
-    states.resize(states.size() + piece.rows.get_row_count());
-    std::iota(states.end() - piece.rows.get_row_count(), states.end(), piece.first_state);
-    states.append(piece.rows.patch_targets);
-  }
-  return states;
-}
-
 /// Returns the index of the first split of each row, and the end.
 Buffer<std::uint32_t> index_splits(const SignaturePiece& piece) {
   Buffer<std::uint32_t> offsets(piece.rows.get_row_count() + 1, 0);
@@ -44,92 +29,130 @@ void append_handles(std::span<const NodeHandle> handles, std::size_t count, Buff
   list.resize(list.size() - kGroupSize + count);
 }
 
+/// Checks one piece.
 class SignatureCheck {
  public:
-  SignatureCheck(const Context& context, const AncestorForest& forest, DistinctKeys& keys)
-      : forest_(forest),
-        hasher_(context.progress.get_hasher()),
-        sums_(context.progress.totals.signatures),
-        keys_(keys),
-        block_hasher_(forest, hasher_.get_linear_hasher(), context.shard.shape.symbol_count),
-        equations_(context.task.quotient.rules, forest, hasher_.get_linear_hasher()) {}
-
   /// `handles` are those of the piece's states and then of its patch targets.
-  void add_piece(const SignaturePiece& piece, std::span<const NodeHandle> handles) {
-    const Buffer<std::uint32_t> offsets = index_splits(piece);
-    const std::span<const NodeHandle> patch_handles = handles.subspan(piece.rows.get_row_count());
-    const auto add_window = [&](const RowWindow<NodeHandle>& window) {
-      window_nodes_.clear();
-      for (const WalkStep& step : window.steps) {
-        __builtin_prefetch(piece.splits.data() + offsets[step.row]);
-        window_nodes_.push_back(handles[step.row]);
-        append_handles(patch_handles.subspan(step.first_patch), step.patch_count, window_nodes_);
+  SignatureCheck(const Context& context, const AncestorForest& forest, const SignaturePiece& piece,
+                 std::span<const NodeHandle> handles)
+      : forest_(forest),
+        piece_(piece),
+        state_handles_(handles.first(piece.rows.get_row_count())),
+        patch_handles_(handles.subspan(piece.rows.get_row_count())),
+        split_offsets_(index_splits(piece)),
+        hasher_(context.progress.get_hasher().get_linear_hasher()),
+        block_hasher_(forest, hasher_, context.shard.shape.symbol_count),
+        equations_(context.task.quotient.rules, forest, hasher_),
+        children_(context.progress.get_hasher()),
+        parents_(context.progress.get_hasher()) {}
+
+  void add_signatures(SignatureSums& sums, DistinctKeys& keys) {
+    RowWalk(piece_.rows).visit_indexes(patch_handles_, [&](const RowWindow<NodeHandle>& window) {
+      for (std::size_t index = 0; index < window.steps.size();) {
+        for (const std::size_t end = index + prefetch_rows(window.steps.subspan(index)); index < end; ++index)
+          add_state(window.steps[index], {window.get_targets(index), window.symbol_count});
       }
-      forest_.prefetch_ancestors(window_nodes_);
-      for (std::size_t index = 0; index < window.steps.size(); ++index) {
-        const std::size_t row = window.steps[index].row;
-        add_state(forest_.get_node(handles[row]), piece.has_births,
-                  piece.splits.first(offsets[row + 1]).subspan(offsets[row]),
-                  {window.steps[index].label, {window.get_targets(index), window.symbol_count}});
+      for (const KeyWords& words : key_words_) {
+        const XXH128_hash_t key = XXH3_128bits(words.data(), sizeof words);
+        keys.add_key({key.low64, key.high64});
       }
-    };
-    RowWalk(piece.rows).visit_indexes(patch_handles, add_window);
+      sums.key_count += key_words_.size();
+      key_words_.clear();
+    });
+    sums.children += children_.take_hash();
+    sums.parents += parents_.take_hash();
   }
 
  private:
-  struct Row {
-    Label label;
-    std::span<const NodeHandle> targets;
-  };
+  /// A split and the hash of a signature.
+  using KeyWords = std::array<std::uint64_t, 2 + LinearHash::kSumCount>;
 
-  void add_state(const AncestorNode* state, bool has_birth, std::span<const SplitCount> splits,
-                 const Row& row) {
-    equations_.begin_state(state, row.targets);
-    if (has_birth && state->birth != kRootBirth)
-      sums_.children += add_subblock(forest_.nodes[state->parent_index].block, state->birth - 1, row);
-    for (const SplitCount& split : splits)
-      sums_.parents += add_subblock(state->block, split.round, row) * split.child_count;
+  /// Returns the number of `steps` whose nodes it has brought into the first-level cache.
+  std::size_t prefetch_rows(std::span<const WalkStep> steps) {
+    constexpr std::size_t kMaxNodeCount = 128;
+    prefetched_nodes_.clear();
+    std::size_t count = 0;
+    for (; count < steps.size() && prefetched_nodes_.size() < kMaxNodeCount; ++count) {
+      const WalkStep& step = steps[count];
+      __builtin_prefetch(piece_.splits.data() + split_offsets_[step.row]);
+      prefetched_nodes_.push_back(state_handles_[step.row]);
+      append_handles(patch_handles_.subspan(step.first_patch), step.patch_count, prefetched_nodes_);
+    }
+    forest_.prefetch_ancestors(prefetched_nodes_);
+    return count;
   }
 
-  /// Adds the key of a subblock of the split (`parent`, `round`). Returns the element that all subblocks of
+  void add_state(const WalkStep& step, std::span<const NodeHandle> targets) {
+    const AncestorNode* state = forest_.get_node(state_handles_[step.row]);
+    const LinearHash label = hasher_.hash_label(step.label);
+    equations_.begin_state(state, targets);
+    if (piece_.has_births && state->birth != kRootBirth) {
+      const StateId parent = forest_.nodes[state->parent_index].block;
+      children_.add_element({parent, state->birth - 1, add_key(parent, state->birth - 1, label, targets)});
+    }
+    for (std::size_t index = split_offsets_[step.row]; index < split_offsets_[step.row + 1]; ++index) {
+      const auto [parent, round, child_count] = piece_.splits[index];
+      parents_.add_element({state->block, round, add_key(state->block, round, label, targets), child_count});
+    }
+  }
+
+  /// Adds the key of a subblock of the split (`parent`, `round`). Returns the hash of what all subblocks of
   /// that split must share.
-  MultisetHash add_subblock(StateId parent, std::uint32_t round, const Row& row) {
-    const LinearHash label = hasher_.get_linear_hasher().hash_label(row.label);
+  [[gnu::always_inline]] LinearHash add_key(StateId parent, std::uint32_t round, LinearHash label,
+                                            std::span<const NodeHandle> targets) {
     LinearHash common;
     LinearHash distinguishing = label;
     if (round != 0) {
-      const BlockHashes blocks = block_hasher_.hash_blocks(row.targets.data(), round);
-      common = label + blocks.earlier + equations_.hash_result(round - 1);
-      distinguishing = blocks.later + equations_.hash_result(round);
+      const BlockHashes& blocks = block_hasher_.hash_blocks(targets.data(), round);
+      common = label + equations_.hash_result(round - 1) + blocks.earlier;
+      distinguishing = equations_.hash_result(round) + blocks.later;
     }
     const auto [first, second, third] = distinguishing.sums;
-    const std::array<std::uint64_t, 5> words{parent, round, first, second, third};
-    const XXH128_hash_t key = XXH3_128bits(words.data(), sizeof words);
-    keys_.add_key({key.low64, key.high64});
-    ++sums_.key_count;
-    return hasher_.hash_element(parent, round, common);
+    key_words_.push_back({parent, round, first, second, third});
+    return common;
   }
 
   const AncestorForest& forest_;
-  const MultisetHasher& hasher_;
-  SignatureSums& sums_;
-  DistinctKeys& keys_;
+  const SignaturePiece& piece_;
+  std::span<const NodeHandle> state_handles_;
+  std::span<const NodeHandle> patch_handles_;
+  Buffer<std::uint32_t> split_offsets_;
+  const LinearHasher& hasher_;
   BlockHasher block_hasher_;
   EquationCheck equations_;
-  Buffer<NodeHandle> window_nodes_;
+  MultisetBuilder children_;
+  MultisetBuilder parents_;
+  Buffer<KeyWords> key_words_;  ///< Of the current window.
+  Buffer<NodeHandle> prefetched_nodes_;
 };
+
+/// Returns, for each piece, its states and then its patch targets.
+Buffer<StateId> list_requested_states(std::span<const SignaturePiece> pieces) {
+  std::size_t count = 0;
+  for (const SignaturePiece& piece : pieces)
+    count += piece.rows.get_row_count() + piece.rows.patch_targets.size();
+  Buffer<StateId> states;
+  states.reserve(count);
+  for (const SignaturePiece& piece : pieces) {
+    states.resize(states.size() + piece.rows.get_row_count());
+    std::iota(states.end() - piece.rows.get_row_count(), states.end(), piece.first_state);
+    states.append(piece.rows.patch_targets);
+  }
+  return states;
+}
 
 }  // namespace
 
 void add_signatures(const Context& context, const Ancestry& ancestry, std::span<const SignaturePiece> pieces,
                     DistinctKeys& keys) {
-  const AncestorForest forest = ancestry.fetch_forest(list_requested_states(pieces));
-  SignatureCheck check(context, forest, keys);
-  for (std::span<const NodeHandle> handles = forest.handles; const SignaturePiece& piece : pieces) {
+  const ForestSelection selection = ancestry.select_states(list_requested_states(pieces));
+  Totals& totals = context.progress.totals;
+  for (std::span<const NodeHandle> handles = selection.handles; const SignaturePiece& piece : pieces) {
     const std::size_t count = piece.rows.get_row_count() + piece.rows.patch_targets.size();
-    check.add_piece(piece, handles.first(count));
+    SignatureCheck(context, *selection.forest, piece, handles.first(count))
+        .add_signatures(totals.signatures, keys);
     handles = handles.subspan(count);
-    context.progress.totals.signature_patch_count += piece.rows.patch_targets.size();
+    totals.signature_patch_count += piece.rows.patch_targets.size();
   }
 }
 

@@ -1,6 +1,8 @@
 #include "verify/kernels/ancestry.h"
 
 #include "shard/gather.h"
+#include "verify/checks/lineage.h"
+#include "verify/kernels/shared_forest.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
@@ -13,8 +15,6 @@ struct FetchedOrigin {
   Birth birth;
   std::uint32_t record_count;
 };
-
-[[noreturn]] void reject_depth() { fail_check("the lineage has a depth above {}", kMaxLineageDepth); }
 
 /// For each of the ascending `states` that has a node among the ascending nodes [`first`, `end`), sets its
 /// element of `indexes` to that node.
@@ -39,85 +39,22 @@ void find_nodes(const AncestorNode* nodes, std::uint32_t first, std::uint32_t en
   }
 }
 
-/// Checks the nodes of a forest from the root downward, and finds those that have or inherit a distance.
-class ForestChecker {
- public:
-  ForestChecker(const AncestorForest& forest, std::span<const RoundRule> rules)
-      : forest_(forest), summaries_(forest.nodes.size() - 1, {}) {
-    for (const RoundRule& rule : rules)
-      distance_births_.push_back(rule.rule == JumpRule::kDistance ? get_birth(rule.round) : kNoDistance);
-    // Most parents follow their children.
-    for (std::uint32_t index = narrow_cast(summaries_.size()); index-- > 0;) {
-      if (index >= kPrefetchDistance) {
-        const std::uint32_t ahead = forest.nodes[index - kPrefetchDistance].parent_index;
-        __builtin_prefetch(&summaries_[ahead]);
-      }
-      if (summaries_[index].node_count == 0) check_node(index, /*distance=*/0);
-    }
-  }
-
-  NodeHandle get_handle(std::uint32_t index) const {
-    return index | (summaries_[index].first_distance == kNoDistance ? 0 : kHasDistance);
-  }
-
- private:
-  static constexpr Birth kNoDistance = UINT32_MAX;
-
-  struct Summary {
-    Birth birth = kRootBirth;
-    Birth first_distance = kNoDistance;  ///< The first round of a distance that it has or inherits.
-    std::uint32_t node_count = 0;        ///< Of its path to the root, or 0 until it is checked.
-  };
-
-  void check_node(std::uint32_t index, std::uint32_t distance) {
-    const AncestorNode& node = forest_.nodes[index];
-    Summary summary;
-    if (node.birth != kRootBirth) {
-      if (distance == kMaxLineageDepth) reject_depth();
-      if (summaries_[node.parent_index].node_count == 0) {
-        check_births(node, forest_.nodes[node.parent_index].birth);
-        check_node(node.parent_index, distance + 1);
-      }
-      summary = summaries_[node.parent_index];
-      check_births(node, summary.birth);
-      if (summary.node_count > kMaxLineageDepth) reject_depth();
-      // A child reads its parent's source of its own birth round, and no later record.
-      summary.first_distance |= -static_cast<Birth>(summary.first_distance > node.birth);
-    }
-    for (const Record& record : forest_.get_records(&node))
-      summary.first_distance =
-          std::min(summary.first_distance, distance_births_[record.key.get_rule_index()]);
-    summaries_[index] = {node.birth, summary.first_distance, summary.node_count + 1};
-  }
-
-  void check_births(const AncestorNode& child, Birth parent_birth) const {
-    if (parent_birth < child.birth) return;
-    fail_check("in the lineage, a child of round {} is not younger than its parent, output state {}",
-               child.birth - 1, forest_.nodes[child.parent_index].block);
-  }
-
-  const AncestorForest& forest_;
-  Buffer<Birth> distance_births_;  ///< By rule.
-  Buffer<Summary> summaries_;
-};
+/// Reuses the memory of `states`, which must be less than 2^32.
+Buffer<std::uint32_t> convert_to_indexes(Buffer<StateId> states) {
+  Buffer<std::uint32_t> words = std::move(states).reinterpret_as<std::uint32_t>();
+  for (std::size_t index = 0; kWordsPerId > 1 && index < words.size() / kWordsPerId; ++index)
+    words[index] = words[index * kWordsPerId];
+  words.resize(words.size() / kWordsPerId);
+  return words;
+}
 
 }  // namespace
 
-void AncestorForest::prefetch_ancestors(std::span<NodeHandle> indexes) const {
-  constexpr int kLevelCount = 3;
-  for (NodeHandle& index : indexes) __builtin_prefetch(&nodes[index &= ~kHasDistance]);
-  for (int level = 0; level < kLevelCount; ++level) {
-    for (NodeHandle& index : indexes) {
-      __builtin_prefetch(records.data() + nodes[index].first_record);
-      index = nodes[index].parent_index;
-      __builtin_prefetch(&nodes[index]);
-    }
-  }
-}
-
 Ancestry::Ancestry(const Context& context, LocalCertificate certificate)
     : rules_(context.task.quotient.rules),
+      memory_size_(std::span(certificate.origins).size_bytes() + std::span(certificate.records).size_bytes()),
       certificate_(std::move(certificate)),
+      shared_forest_(build_shared_forest(context, certificate_)),
       lookup_(context.shard, std::bind_front(&OutputLayout::find_owner, &context.layout),
               context.layout.get_ranges(),
               [this](std::span<const std::uint32_t> indexes, std::span<const SearchDepth> /*arguments*/) {
@@ -170,12 +107,11 @@ Buffer<StateId> Ancestry::fetch_nodes(std::span<const StateId> states, AncestorF
   return parents;
 }
 
-AncestorForest Ancestry::fetch_forest(std::span<const StateId> output_states) const {
+AncestorForest Ancestry::fetch_forest(std::span<const StateId> first_states) const {
   AncestorForest forest;
-  const LookupPlan plan = list_distinct_states(output_states);
-  forest.nodes.reserve(2 * plan.get_requested_keys().size());  // Usually enough for all levels.
+  forest.nodes.reserve(first_states.size() * 3 / 2);  // Usually enough for all levels.
   std::vector<std::uint32_t> level_offsets{0};
-  for (Buffer<StateId> parents = fetch_nodes(plan.get_requested_keys(), forest); !parents.empty();) {
+  for (Buffer<StateId> parents = fetch_nodes(first_states, forest); !parents.empty();) {
     if (level_offsets.size() > kMaxLineageDepth + 1) reject_depth();
     const std::uint32_t first_child = level_offsets.back();
     level_offsets.push_back(narrow_cast(forest.nodes.size()));
@@ -196,12 +132,26 @@ AncestorForest Ancestry::fetch_forest(std::span<const StateId> output_states) co
     if (!missing_states.empty()) parents = fetch_nodes(missing_states, forest);
   }
   forest.nodes.push_back({kNoState, kRootBirth, kNoNode, narrow_cast(forest.records.size())});
-
-  const ForestChecker checker(forest, rules_);
-  forest.handles.resize(output_states.size());
-  std::ranges::transform(plan.get_request_indexes(), forest.handles.begin(),
-                         [&](std::uint32_t index) { return checker.get_handle(index); });
   return forest;
+}
+
+ForestSelection Ancestry::select_states(Buffer<StateId> output_states) const {
+  ForestSelection selection{shared_forest_};
+  if (shared_forest_) {
+    selection.handles = convert_to_indexes(std::move(output_states));
+  } else {
+    const LookupPlan plan = list_distinct_states(std::exchange(output_states, {}));
+    const std::uint32_t selected_count = narrow_cast(plan.get_requested_keys().size());
+    AncestorForest forest = fetch_forest(plan.get_requested_keys());
+    check_births(forest, 0, narrow_cast(forest.nodes.size() - 1));
+    check_depths(forest, 0, selected_count);
+    forest.has_distance.resize(has_distance_rule(rules_) ? selected_count : 0);
+    forest.mark_distances(rules_, 0, selected_count);
+    selection = {std::make_shared<AncestorForest>(std::move(forest)),
+                 Buffer<NodeHandle>(plan.get_request_indexes())};
+  }
+  selection.forest->add_marks(selection.handles);
+  return selection;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

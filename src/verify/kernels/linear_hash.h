@@ -14,9 +14,8 @@ struct LinearHash {
   static constexpr std::size_t kSumCount = 3;
 
   /// For hashes of different parts, returns that of both.
-  LinearHash operator+(LinearHash other) const {
-    for (std::size_t index = 0; index < kSumCount; ++index) other.sums[index] += sums[index];
-    return other;
+  LinearHash operator+(const LinearHash& other) const {
+    return {{sums[0] + other.sums[0], sums[1] + other.sums[1], sums[2] + other.sums[2]}};
   }
   bool operator==(const LinearHash&) const = default;
 
@@ -26,6 +25,15 @@ struct LinearHash {
 /// The label, the targets and the result of a state each have their own coefficients.
 class LinearHasher {
  public:
+  /// The coefficients of consecutive words of the targets, in the layout of vector multiplication.
+  struct alignas(64) WordGroup {
+    static constexpr std::size_t kWordCount = 16;
+    using Lanes = std::array<std::array<std::uint64_t, kWordCount / 2>, LinearHash::kSumCount>;
+
+    Lanes even_words;
+    Lanes odd_words;
+  };
+
   static std::size_t get_key_size(std::uint32_t symbol_count);
 
   /// Consumes get_key_size bytes.
@@ -33,18 +41,32 @@ class LinearHasher {
 
   LinearHash hash_label(Label label) const { return hash_word(label, coefficients_.label); }
 
-  /// Reads one ID for each symbol.
-  LinearHash hash_targets(const StateId* targets) const;
+  /// Returns what the hash of the targets gains if that of `symbol` changes.
+  LinearHash hash_change(std::size_t symbol, StateId old_target, StateId target) const {
+    LinearHash hash;
+    for (std::size_t word = 0; word < kWordsPerId; ++word) {
+      hash = hash + hash_word(std::uint64_t{get_id_word(&target, word)} - get_id_word(&old_target, word),
+                              target_coefficients_[symbol * kWordsPerId + word]);
+    }
+    return hash;
+  }
 
   /// Requires at most kMaxLaneCount `values`.
   LinearHash hash_result(std::span<const std::uint64_t> values) const {
     LinearHash hash;
     for (std::size_t lane = 0; lane < values.size(); ++lane) {
       hash = hash + hash_word(get_low_bits(values[lane]), coefficients_.result[lane][0]) +
-             hash_word(get_low_bits(values[lane] >> 32), coefficients_.result[lane][1]);
+             hash_word(values[lane] >> 32, coefficients_.result[lane][1]);
     }
     return hash;
   }
+
+  /// Sets `hashes` to that of the label and the targets of each row of `table`.
+  void hash_rows(std::span<const StateId> table, Buffer<LinearHash>& hashes) const;
+
+  // For linear_hash-inl.h. The groups cover all but fewer than WordGroup::kWordCount words of the targets.
+  std::size_t get_symbol_count() const { return target_coefficients_.size() / kWordsPerId; }
+  std::span<const WordGroup> get_groups() const { return groups_; }
 
  private:
   using WordCoefficients = std::array<std::uint32_t, LinearHash::kSumCount>;
@@ -54,17 +76,13 @@ class LinearHasher {
     std::array<std::array<WordCoefficients, 2>, kMaxLaneCount> result;
   };
 
-  static LinearHash hash_word(std::uint32_t word, const WordCoefficients& coefficients) {
-    LinearHash hash;
-    for (std::size_t index = 0; index < LinearHash::kSumCount; ++index)
-      hash.sums[index] = std::uint64_t{coefficients[index]} * word;
-    return hash;
+  static LinearHash hash_word(std::uint64_t word, const WordCoefficients& coefficients) {
+    return {{coefficients[0] * word, coefficients[1] * word, coefficients[2] * word}};
   }
 
   Coefficients coefficients_;
-  std::size_t target_word_count_;
-  /// For each sum, one for each word of the targets. An unused element follows.
-  Buffer<std::uint32_t> target_coefficients_;
+  Buffer<WordCoefficients> target_coefficients_;  ///< By word.
+  std::vector<WordGroup> groups_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

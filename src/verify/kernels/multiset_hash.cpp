@@ -17,6 +17,17 @@ std::uint64_t reduce_value(Uint128 value) {
   return sum >= kModulus ? sum - kModulus : sum;
 }
 
+/// Returns the hash of the union of `count` copies of a multiset.
+MultisetHash repeat_multiset(const MultisetHash& base, std::uint64_t count) {
+  if (count == 0) return {};
+  MultisetHash hash = base;
+  for (unsigned bit = get_bit_width(count) - 1; bit-- > 0;) {
+    hash += hash;
+    if ((count >> bit) % 2 == 1) hash += base;
+  }
+  return hash;
+}
+
 }  // namespace
 
 MultisetHash MultisetHash::operator+(const MultisetHash& other) const {
@@ -24,16 +35,6 @@ MultisetHash MultisetHash::operator+(const MultisetHash& other) const {
 #pragma GCC unroll 4
   for (std::size_t point = 0; point < kPointCount; ++point)
     hash.products[point] = reduce_value(Uint128{products[point]} * other.products[point]);
-  return hash;
-}
-
-MultisetHash MultisetHash::operator*(std::uint64_t count) const {
-  if (count == 0) return {};
-  MultisetHash hash = *this;
-  for (unsigned bit = get_bit_width(count) - 1; bit-- > 0;) {
-    hash += hash;
-    if ((count >> bit) % 2 == 1) hash += *this;
-  }
   return hash;
 }
 
@@ -52,56 +53,68 @@ std::size_t MultisetHasher::get_key_size(std::uint32_t symbol_count) {
 }
 
 MultisetHasher::MultisetHasher(ByteReader key, std::uint32_t symbol_count)
-    : points_(key.read_value<decltype(points_)>()), linear_hasher_(key, symbol_count) {}
+    : points_(key.read_value<decltype(points_)>()), linear_hasher_(key, symbol_count) {
+  for (Point& point : points_) {
+    point.constant %= kModulus;
+    for (std::uint64_t& coefficient : point.coefficients) coefficient %= kModulus;
+  }
+}
 
 MultisetHasher::MultisetHasher(Communicator& communicator, std::uint32_t symbol_count)
     : MultisetHasher(ByteReader(communicator.broadcast_bytes(
                          communicator.get_rank() == 0 ? draw_multiset_key(symbol_count) : MultisetKey())),
                      symbol_count) {}
 
-template <std::size_t kWordCount>
-MultisetHash MultisetHasher::hash_words(const std::array<std::uint32_t, kWordCount>& words) const {
-  MultisetHash element{.size = 1};
+[[gnu::flatten]] MultisetHash MultisetHasher::hash_elements(std::span<const MultisetElement> elements) const {
+  // Counts are unpredictable, and mostly small. Those share one exponentiation.
+  std::array<MultisetHash, 8> by_count;
+  for (const MultisetElement& element : elements) {
+    // The words have all bits of the element, and are less than the modulus.
+    constexpr unsigned kWordBits = 58;
+    const auto [first, second, third] = element.content.sums;
+    std::array<std::uint64_t, kWordCount> words{element.round, element.state, first, second, third};
 #pragma GCC unroll 4
-  for (std::size_t index = 0; index < MultisetHash::kPointCount; ++index) {
-    const Point& point = points_[index];
-    Uint128 factor = point.constant;
-#pragma GCC unroll 9
-    for (std::size_t word = 0; word < kWordCount; ++word)
-      factor += Uint128{point.coefficients[word]} * words[word];
-    element.products[index] = reduce_value(factor);
+    for (std::size_t index = 1; index < kWordCount; ++index) {
+      words[0] = words[0] << (64 - kWordBits) | words[index] >> kWordBits;
+      words[index] %= std::uint64_t{1} << kWordBits;
+    }
+    MultisetHash hash{.size = 1};
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < MultisetHash::kPointCount; ++index) {
+      Uint128 factor = points_[index].constant;
+#pragma GCC unroll 5
+      for (std::size_t word = 0; word < kWordCount; ++word)
+        factor += Uint128{points_[index].coefficients[word]} * words[word];
+      hash.products[index] = reduce_value(factor);
+    }
+    if (element.count < by_count.size()) [[likely]] {
+      by_count[element.count] += hash;
+    } else {
+      by_count[1] += repeat_multiset(hash, element.count);
+    }
   }
-  return element;
-}
-
-MultisetHash MultisetHasher::hash_element(StateId state, std::uint32_t round,
-                                          const LinearHash& content) const {
-  std::array<std::uint32_t, kMaxWordCount> words{round};
-  for (std::size_t word = 0; word < kWordsPerId; ++word) words[1 + word] = get_id_word(&state, word);
-  for (std::size_t index = 0; index < LinearHash::kSumCount; ++index) {
-    words[1 + kWordsPerId + 2 * index] = get_low_bits(content.sums[index]);
-    words[2 + kWordsPerId + 2 * index] = get_low_bits(content.sums[index] >> 32);
-  }
-  return hash_words(words);
+  MultisetHash hash;
+  MultisetHash at_least_count;
+  for (std::size_t count = by_count.size() - 1; count > 0; --count) hash += at_least_count += by_count[count];
+  return hash;
 }
 
 void MultisetHasher::add_rows(std::span<const StateId> states, std::span<const StateId> table,
                               MultisetHash& hash) const {
-  const std::size_t row_size = states.empty() ? 0 : table.size() / states.size();
-  for (std::size_t index = 0; index < states.size(); ++index) {
-    const StateId* row = &table[index * row_size];
-    hash += hash_element(
-        states[index], /*round=*/0,
-        linear_hasher_.hash_label(narrow_cast<Label>(*row)) + linear_hasher_.hash_targets(row + 1));
-  }
+  Buffer<LinearHash> contents;
+  linear_hasher_.hash_rows(table, contents);
+  Buffer<MultisetElement> elements(states.size());
+  for (std::size_t index = 0; index < states.size(); ++index)
+    elements[index] = {states[index], 0, contents[index]};
+  hash += hash_elements(elements);
 }
 
 void MultisetHasher::add_pairs(std::span<const StateId> states, std::span<const StateId> values,
                                MultisetHash& hash) const {
-  for (std::size_t index = 0; index < states.size(); ++index) {
-    hash += hash_words(
-        std::bit_cast<std::array<std::uint32_t, 2 * kWordsPerId>>(std::array{states[index], values[index]}));
-  }
+  MultisetBuilder builder(*this);
+  for (std::size_t index = 0; index < states.size(); ++index)
+    builder.add_element({states[index], 0, {{values[index]}}});
+  hash += builder.take_hash();
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

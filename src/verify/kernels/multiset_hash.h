@@ -17,8 +17,6 @@ struct MultisetHash {
   /// Returns the hash of the union.
   MultisetHash operator+(const MultisetHash& other) const;
   MultisetHash& operator+=(const MultisetHash& other) { return *this = *this + other; }
-  /// Returns the hash of the union of `count` copies.
-  MultisetHash operator*(std::uint64_t count) const;
   bool operator==(const MultisetHash&) const = default;
 
   std::array<std::uint64_t, kPointCount> products = [] {
@@ -27,6 +25,14 @@ struct MultisetHash {
     return ones;
   }();
   std::uint64_t size = 0;  ///< Saturates.
+};
+
+/// `count` copies of one element of a multiset.
+struct MultisetElement {
+  StateId state;
+  std::uint32_t round;
+  LinearHash content;
+  StateCount count = 1;
 };
 
 /// The key of a MultisetHasher and of its LinearHasher.
@@ -45,8 +51,7 @@ class MultisetHasher {
 
   const LinearHasher& get_linear_hasher() const { return linear_hasher_; }
 
-  /// Returns the hash of the multiset of one element.
-  MultisetHash hash_element(StateId state, std::uint32_t round, const LinearHash& content) const;
+  MultisetHash hash_elements(std::span<const MultisetElement> elements) const;
 
   /// Adds the element (state, label, targets) for each row of `table`, which has a label and then the
   /// targets.
@@ -56,19 +61,41 @@ class MultisetHasher {
   void add_pairs(std::span<const StateId> states, std::span<const StateId> values, MultisetHash& hash) const;
 
  private:
-  static constexpr std::size_t kMaxWordCount = kWordsPerId + 1 + 2 * LinearHash::kSumCount;
+  static constexpr std::size_t kWordCount = 2 + LinearHash::kSumCount;
 
-  /// An element's factor is `constant` plus the sum of its 32-bit words times the `coefficients`.
+  /// An element's factor is `constant` plus the sum of its words times the `coefficients`. All are reduced.
   struct Point {
     std::uint64_t constant;
-    std::array<std::uint64_t, kMaxWordCount> coefficients;
+    std::array<std::uint64_t, kWordCount> coefficients;
   };
-
-  template <std::size_t kWordCount>
-  MultisetHash hash_words(const std::array<std::uint32_t, kWordCount>& words) const;
 
   std::array<Point, MultisetHash::kPointCount> points_;
   LinearHasher linear_hasher_;
+};
+
+/// Hashes elements in groups that fit the first-level cache.
+class MultisetBuilder {
+ public:
+  explicit MultisetBuilder(const MultisetHasher& hasher) : hasher_(hasher) {}
+
+  /// Ignores `element` unless `is_selected`, without a branch.
+  void add_element(const MultisetElement& element, bool is_selected = true) {
+    pending_[pending_count_] = element;
+    pending_count_ += static_cast<std::size_t>(is_selected);
+    if (pending_count_ == pending_.size()) hash_ = take_hash();
+  }
+
+  /// Returns the hash of the elements since the last call.
+  MultisetHash take_hash() {
+    return std::exchange(hash_, {}) +
+           hasher_.hash_elements({pending_.data(), std::exchange(pending_count_, 0)});
+  }
+
+ private:
+  const MultisetHasher& hasher_;
+  MultisetHash hash_;
+  std::array<MultisetElement, 128> pending_;
+  std::size_t pending_count_ = 0;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -4,7 +4,7 @@
 #define HWY_TARGET_INCLUDE "verify/kernels/target_blocks.cpp"
 #include <hwy/foreach_target.h>
 
-#include "verify/kernels/lanes-inl.h"
+#include "verify/kernels/linear_hash-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
@@ -20,11 +20,21 @@ struct CachedBlocks {
 HWY_INLINE CachedBlocks find_blocks(const AncestorForest& forest, NodeHandle target, std::uint32_t round) {
   // The birth of round r - 1 is r.
   const AncestorNode* nodes = forest.nodes.data();
-  const AncestorNode* later = forest.get_node(target);
+  std::uint32_t index = target & ~kHasDistance;
   std::uint32_t last_round = UINT32_MAX;
-  for (; later->birth > round; later = &nodes[later->parent_index]) last_round = later->birth - 1;
-  if (later->birth == round) return {round, 0, nodes[later->parent_index].block, later->block};
-  return {later->birth + 1, last_round - later->birth - 1, later->block, later->block};
+  // Masks replace unpredictable branches in the first steps, and in the choice of the result.
+  const auto step_up = [&] {
+    const AncestorNode& node = nodes[index];
+    const auto is_younger = -static_cast<std::uint32_t>(node.birth > round);
+    last_round ^= is_younger & (last_round ^ (node.birth - 1));
+    index ^= is_younger & (index ^ node.parent_index);
+  };
+  step_up();
+  while (nodes[index].birth > round) step_up();
+  const AncestorNode& later = nodes[index];
+  const auto is_older = -static_cast<std::uint32_t>(later.birth != round);
+  return {later.birth - is_older, is_older & (last_round - later.birth - 1),
+          nodes[later.parent_index ^ (is_older & (later.parent_index ^ index))].block, later.block};
 }
 
 /// Calls `visit(lane, lanes)` once for each of `selected`, or for several `lanes` that have the target of
@@ -32,7 +42,8 @@ HWY_INLINE CachedBlocks find_blocks(const AncestorForest& forest, NodeHandle tar
 template <typename Visit>
 HWY_INLINE void visit_targets(const NodeHandle* targets, std::size_t count, SymbolMask selected,
                               Visit visit) {
-  if ((selected & selected >> 1) != 0) {
+  constexpr int kMaxSingleCount = 6;
+  if (std::popcount(selected) > kMaxSingleCount) {
     const SymbolMask repeated =
         selected >> 1 & select_lanes(count - 1, [=](std::size_t lane) HWY_ATTR {
           return simd::Eq(simd::LoadU(kWordTag, targets + lane), simd::LoadU(kWordTag, targets + lane + 1));
@@ -47,8 +58,12 @@ HWY_INLINE void visit_targets(const NodeHandle* targets, std::size_t count, Symb
   for (; selected != 0; selected &= selected - 1) visit(std::countr_zero(selected), std::nullopt);
 }
 
-HWY_FLATTEN void update_cache(const AncestorForest& forest, std::span<const NodeHandle> row,
-                              std::uint32_t round, BlockCache& cache) {
+HWY_FLATTEN void update_cache(const AncestorForest& forest, const LinearHasher& hasher,
+                              std::span<const NodeHandle> row, std::uint32_t round, BlockCache& cache) {
+  // Up to this many single symbols are faster to replace in the hashes than to hash the row again.
+  constexpr int kMaxChangeCount = 12;
+  BlockHashes hashes = cache.hashes;
+  bool has_valid_hashes = true;
   for (std::size_t first = 0; first < row.size(); first += kSymbolsPerMask) {
     const std::size_t count = std::min<std::size_t>(kSymbolsPerMask, row.size() - first);
     const NodeHandle* targets = &row[first];
@@ -64,6 +79,7 @@ HWY_FLATTEN void update_cache(const AncestorForest& forest, std::span<const Node
       const auto offsets = simd::Sub(simd::Set(kWordTag, round), simd::LoadU(kWordTag, first_rounds + lane));
       return simd::Or(is_changed, simd::Gt(offsets, simd::LoadU(kWordTag, round_spans + lane)));
     });
+    has_valid_hashes &= std::popcount(stale) <= kMaxChangeCount;
     visit_targets(targets, count, stale, [&](std::size_t lane, auto lanes) HWY_ATTR {
       const auto assign_value = [&](auto value, auto* values) HWY_ATTR {
         if constexpr (std::same_as<decltype(lanes), SymbolMask>) {
@@ -73,12 +89,20 @@ HWY_FLATTEN void update_cache(const AncestorForest& forest, std::span<const Node
         }
       };
       const CachedBlocks blocks = find_blocks(forest, targets[lane], round);
+      if constexpr (std::same_as<decltype(lanes), SymbolMask>) has_valid_hashes = false;
+      if (has_valid_hashes) {
+        hashes = {hashes.earlier + hasher.hash_change(first + lane, earlier_blocks[lane], blocks.earlier),
+                  hashes.later + hasher.hash_change(first + lane, later_blocks[lane], blocks.later)};
+      }
       assign_value(blocks.first_round, first_rounds);
       assign_value(blocks.round_span, round_spans);
       assign_value(blocks.earlier, earlier_blocks);
       assign_value(blocks.later, later_blocks);
     });
   }
+  cache.hashes = has_valid_hashes ? hashes
+                                  : BlockHashes{hash_targets(hasher, cache.earlier_blocks.data()),
+                                                hash_targets(hasher, cache.later_blocks.data())};
 }
 
 HWY_FLATTEN void append_distance_targets(std::span<const NodeHandle> row, Buffer<NodeHandle>& selected) {
@@ -115,7 +139,7 @@ std::size_t get_cache_index(std::uint32_t round) {
 
 }  // namespace
 
-BlockHashes BlockHasher::hash_blocks(const NodeHandle* targets, std::uint32_t round) {
+const BlockHashes& BlockHasher::hash_blocks(const NodeHandle* targets, std::uint32_t round) {
   const std::size_t index = get_cache_index(round);
   if (index >= caches_.size()) caches_.resize(index + 1);
   BlockCache& cache = caches_[index];
@@ -125,8 +149,8 @@ BlockHashes BlockHasher::hash_blocks(const NodeHandle* targets, std::uint32_t ro
     const Buffer<StateId> blocks(words.size(), 0);
     cache = {words, words, words, blocks, blocks};
   }
-  HWY_DYNAMIC_DISPATCH(update_cache)(forest_, {targets, symbol_count_}, round, cache);
-  return {hasher_.hash_targets(cache.earlier_blocks.data()), hasher_.hash_targets(cache.later_blocks.data())};
+  HWY_DYNAMIC_DISPATCH(update_cache)(forest_, hasher_, {targets, symbol_count_}, round, cache);
+  return cache.hashes;
 }
 
 void select_distance_targets(std::span<const NodeHandle> targets, Buffer<NodeHandle>& selected) {

@@ -2,12 +2,12 @@
 // kRowPadding elements after those must be readable.
 #pragma once
 
-#include "verify/kernels/ancestry.h"
+#include "verify/kernels/ancestor_forest.h"
 #include "verify/kernels/linear_hash.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-/// For a split of round r, LinearHasher::hash_targets of the blocks of a row's targets.
+/// For a split of round r, the hashes of the blocks of a row's targets.
 struct BlockHashes {
   LinearHash earlier;  ///< After round r - 2.
   LinearHash later;    ///< After round r - 1.
@@ -20,6 +20,7 @@ struct BlockCache {
   Buffer<std::uint32_t> round_spans;   ///< and of this many later ones.
   Buffer<StateId> earlier_blocks;
   Buffer<StateId> later_blocks;
+  BlockHashes hashes;
 };
 
 /// The simple model: for each symbol, walk up from the target until an ancestor is old enough. Successive
@@ -29,8 +30,8 @@ class BlockHasher {
   BlockHasher(const AncestorForest& forest, const LinearHasher& hasher, std::uint32_t symbol_count)
       : forest_(forest), hasher_(hasher), symbol_count_(symbol_count) {}
 
-  /// Requires `round` >= 1.
-  BlockHashes hash_blocks(const NodeHandle* targets, std::uint32_t round);
+  /// Requires `round` >= 1. The result is valid until the next call.
+  const BlockHashes& hash_blocks(const NodeHandle* targets, std::uint32_t round);
 
  private:
   const AncestorForest& forest_;
