@@ -81,6 +81,7 @@ class NetworkCommunicator final : public LocalCommunicator {
     for (Rank destination = 0; destination < messages.size(); ++destination) {
       if (messages[destination].empty() || node_.get_local_ranks().contains_rank(destination)) continue;
       messages[destination] = encode_records(messages[destination], word_count);
+      messages[destination].shrink_to_fit();  // It is retained until a later operation.
     }
   }
 

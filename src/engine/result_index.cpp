@@ -16,8 +16,9 @@ void add_index_piece(std::span<const VerifiedPiece> entries, DatasetWriter& writ
     records.write_value(digest);
   }
   const Bytes bytes = records.take_bytes();
-  writer.add_piece(first_state, end_state - first_state,
-                   encode_records(bytes, bytes.size() / entries.size() / sizeof(std::uint32_t)));
+  writer.add_piece(
+      first_state, end_state - first_state,
+      encode_records(bytes, bytes.size() / entries.size() / sizeof(std::uint32_t), RecordCoding::kStable));
   writer.flush_segment();
 }
 

@@ -182,7 +182,7 @@ std::span<const std::uint32_t> split_targets(std::span<const Id> targets, Buffer
     std::ranges::transform(targets, storage.begin(), [](Id target) { return get_low_bits(target >> 32); });
     if (std::ranges::any_of(storage, std::identity{})) {
       writer.write_value(PieceForm::kHighWords);
-      writer.write_array(encode_records(storage));
+      writer.write_array(encode_records(storage, RecordCoding::kStable));
     }
     std::ranges::transform(targets, storage.begin(), get_low_bits);
     return storage;

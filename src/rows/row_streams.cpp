@@ -103,7 +103,7 @@ void compress_targets(std::span<const std::uint32_t> targets, std::size_t row_co
   if (targets.size() <= kMaxSequentialPatchCount * row_count) compress_sequential_targets(targets, trial);
   const Bytes sequential = trial.take_bytes();
   if (sequential.empty() || 8 * sequential.size() > kMaxGoodTargetBits * targets.size()) {
-    const Bytes bit_packed = encode_records(targets);
+    const Bytes bit_packed = encode_records(targets, RecordCoding::kStable);
     if (sequential.empty() || bit_packed.size() <= sequential.size()) {
       writer.write_value(TargetCoding::kBitPacked);
       return write_stream(bit_packed, writer);

@@ -63,8 +63,9 @@ void compress_prefixes(std::span<const std::uint32_t> prefixes, ByteWriter& writ
     miss_flags.push_back(flags);
   }
   compress_stream(std::as_bytes(std::span(miss_flags)), writer);
-  write_stream(encode_records(std::span(misses).first(miss_count)), writer);
-  write_stream(encode_records(std::span(slots).first(prefixes.size() - miss_count)), writer);
+  write_stream(encode_records(std::span(misses).first(miss_count), RecordCoding::kStable), writer);
+  write_stream(encode_records(std::span(slots).first(prefixes.size() - miss_count), RecordCoding::kStable),
+               writer);
 }
 
 void decompress_prefixes(ByteReader& reader, std::size_t count, Buffer<std::uint32_t>& prefixes) {
@@ -104,7 +105,7 @@ void compress_scattered_targets(std::span<const std::uint32_t> targets, ByteWrit
   compress_prefixes(values, writer);
   std::ranges::transform(targets, values.begin(),
                          [=](std::uint32_t target) { return target & ((1U << low_bit_count) - 1); });
-  write_stream(encode_records(values), writer);
+  write_stream(encode_records(values, RecordCoding::kStable), writer);
 }
 
 void decompress_scattered_targets(ByteReader& reader, std::size_t count, Buffer<std::uint32_t>& targets) {

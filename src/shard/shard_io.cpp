@@ -155,10 +155,11 @@ std::vector<Bytes> read_located_columns(const Shard& shard, std::span<const std:
 void append_column(const Shard& shard, ByteSpan records, std::size_t record_size, DatasetWriter& writer) {
   for (const Chunk& chunk : shard.chunks) {
     const ByteSpan piece = records.subspan(chunk.first_index * record_size, chunk.state_count * record_size);
-    writer.add_piece(chunk.first_state, chunk.state_count,
-                     is_encoded(record_size)
-                         ? encode_records(piece, narrow_cast(record_size / sizeof(std::uint32_t)))
-                         : piece);
+    writer.add_piece(
+        chunk.first_state, chunk.state_count,
+        is_encoded(record_size)
+            ? encode_records(piece, narrow_cast(record_size / sizeof(std::uint32_t)), RecordCoding::kStable)
+            : piece);
   }
   writer.flush_segment();
 }

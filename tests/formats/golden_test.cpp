@@ -192,7 +192,7 @@ TEST_F(GoldenTest, SegmentOfAColumn) {
   Buffer<StateId> column;
   for (StateId state = 0; state < kShape.state_count; ++state) column.push_back(state * state / 100);
   SegmentBuilder builder;
-  builder.add_piece(0, column.size(), encode_records(column));
+  builder.add_piece(0, column.size(), encode_records(column, RecordCoding::kStable));
   DatasetSegment extent = builder.get_extent();
   const Bytes encoded = builder.take_segment();
   read_current_file("column-segment", read_version(encoded), encoded);

@@ -136,7 +136,8 @@ void StateMap::write_pieces(const RefineContext& context, const Bitmap& is_repre
     birth_rounds = birth_rounds.subspan(lineages.size());
     writers_->state_map.add_piece(
         chunk.first_state, chunk.state_count,
-        encode_records(std::span(output_states).subspan(chunk.first_index, chunk.state_count)));
+        encode_records(std::span(output_states).subspan(chunk.first_index, chunk.state_count),
+                       RecordCoding::kStable));
     const Bytes records = router.take_piece(chunk_index++);
     if (lineages.empty()) continue;
     writers_->lineage.add_piece(first_output_state, lineages.size(), encode_records(lineages));
