@@ -14,7 +14,8 @@ struct NullSink final : ProgressSink {
   void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
 };
 
-// Links would jump for ever around a cycle of three states on three ranks.
+// Links would jump for ever around a cycle of three states on three ranks. Only a resumed jump has no step in
+// which one rank gathers the links and closes the cycles.
 TEST(StepLimitTest, CyclicParentsFailTheAttemptOnEveryRank) {
   constexpr Rank kRankCount = 3;
   constexpr StateId kStateCount = 6000;
@@ -34,7 +35,7 @@ TEST(StepLimitTest, CyclicParentsFailTheAttemptOnEveryRank) {
     try {
       carry_depths(
           context, parents, Buffer<std::uint32_t>(parents.size(), 0), [](LocalIndex, std::uint32_t) {},
-          /*is_resumed=*/false);
+          /*is_resumed=*/true);
     } catch (const VerificationError& error) {
       errors[shard.rank] = error.what();
     }

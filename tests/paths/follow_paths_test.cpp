@@ -135,6 +135,17 @@ TEST(FollowPaths, SolvesTheHashEquation) {
   }
 }
 
+TEST(FollowPaths, FailsIfDoublingDoesNotEnd) {
+  MemoryStore store;
+  const Placement placement({kStateCount, 1, 0}, 3);
+  run_in_process(3, [&](Communicator& communicator) {
+    const Shard shard(communicator, store, placement);
+    // Without a CycleLink, no link on a cycle of three nodes ever leads to its own node.
+    Buffer<HashLink> links{HashLink::make_step(1, (shard.rank + 1) % 3)};
+    EXPECT_THROW(double_links(NodeLayout(shard, {0, 1, 2, 3}), kTestedLimits[0], links), VerificationError);
+  });
+}
+
 TEST(HashLink, ClosesACycleOfOver2To40Nodes) {
   HashLink link = HashLink::make_step(5, 0);
   for (int step = 0; step < 45; ++step) link.append_path(HashLink(link));

@@ -13,9 +13,10 @@ inline std::uint64_t evaluate_hash_equation(std::uint64_t addend, std::uint64_t 
                                     kPathHashModulus);
 }
 
-/// Reach direct doubling, contraction in slices, withheld subscriptions, and the steps in place.
+/// Reach direct doubling, gathering, contraction in slices, withheld subscriptions, and the steps in place.
 inline const std::vector<PathLimits> kTestedLimits{
     {.slice_size = 1U << 20, .max_doubled_count = 1U << 20},
+    {.slice_size = 1U << 20, .max_doubled_count = 1U << 20, .max_gathered_count = 1U << 20},
     {.slice_size = 1500, .max_doubled_count = 1000, .max_forwarded_count = 1},
     {.slice_size = 1U << 20, .max_doubled_count = 1}};
 

@@ -27,9 +27,11 @@ void follow_local_paths(const NodeLayout& layout, Buffer<Link>& links) {
       path.push_back(std::exchange(index, next.index));
     }
     if (!is_finished.test_bit(index)) {
-      for (const LocalIndex* member = std::ranges::find(path, index) + 1; member != path.end(); ++member)
-        links[index].append_path(links[*member]);
-      links[index].close_cycle();
+      Link& link = links[index];
+      for (const LocalIndex* member = std::ranges::find(path, index) + 1;
+           member != path.end() && !link.is_final(); ++member)
+        link.append_path(links[*member]);
+      if (!link.is_final()) link.close_cycle();
       is_finished.set_bit(index);
     }
     for (; !path.empty(); path.resize(path.size() - 1)) {

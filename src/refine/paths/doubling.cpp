@@ -23,12 +23,26 @@ void LinkSubscribers::receive_forwarded(Outbox<ForwardedSubscription> messages,
       sort_distinct_keys(indexes);
   }
   total_count_ = sum_summaries(summaries, kForwardedCount);
+  // The nodes with subscribers are among those of the last step.
+  is_gather_due_ = std::min(total_count_, sum_summaries(summaries, kNodeCount)) <= limits_.max_gathered_count;
+}
+
+Buffer<LocalIndex> LinkSubscribers::list_nodes() const {
+  Bitmap has_subscriber(node_count_);
+  for (const Buffer<LocalIndex>& indexes : indexes_) {
+    for (const LocalIndex index : indexes) has_subscriber.set_bit(index);
+  }
+  Buffer<LocalIndex> nodes;
+  has_subscriber.for_each_set_bit(0, node_count_ + 1,
+                                  [&](std::size_t index) { nodes.push_back(LocalIndex(index)); });
+  return nodes;
 }
 
 Summary LinkSubscribers::limit_forwarded(Outbox<ForwardedSubscription>& outbox) const {
   constexpr std::uint64_t kMaxSkew = 4;
   Summary summary{};
   for (const Buffer<LocalIndex>& indexes : indexes_) summary[kSubscriptionCount] += indexes.size();
+  summary[kNodeCount] = list_nodes().size();
   std::uint64_t max_size = 0;
   for (const Buffer<ForwardedSubscription>& message : outbox) {
     summary[kForwardedCount] += message.size();

@@ -3,9 +3,11 @@
 // A rank *subscribes* to each distinct node that its links lead to. In a step, the owner of a node sends its
 // link to the subscribers, and *forwards* their subscriptions to the owner of that link's next node. So the
 // following step needs no requests. Both ends order the subscriptions by node, so a link needs no address.
+//
+// The subscribed nodes soon shrink to the long paths, such as those of a counter. One rank finishes those.
 #pragma once
 
-#include "refine/paths/contraction.h"
+#include "refine/paths/gathered_paths.h"
 #include "refine/split/mixed_exchange.h"
 #include "refine/step_limit.h"
 
@@ -19,9 +21,10 @@ struct ForwardedSubscription {
 /// The subscriptions to the nodes of this rank.
 class LinkSubscribers {
  public:
-  enum Counter { kSubscriptionCount, kForwardedCount, kIsWithheld };
+  enum Counter { kSubscriptionCount, kForwardedCount, kIsWithheld, kNodeCount };
 
-  LinkSubscribers(const Shard& shard, const PathLimits& limits) : shard_(shard), limits_(limits) {}
+  LinkSubscribers(const Shard& shard, const PathLimits& limits, std::size_t node_count)
+      : shard_(shard), limits_(limits), node_count_(node_count) {}
 
   /// Collective: one exchange. Replaces the subscriptions by the requests of each rank's `plan`.
   void receive_requests(const LookupPlan& plan);
@@ -33,18 +36,27 @@ class LinkSubscribers {
   /// if a message exceeds this rank's share of PathLimits::max_forwarded_count. Returns the step's summary.
   Summary limit_forwarded(Outbox<ForwardedSubscription>& outbox) const;
 
+  /// Whether few nodes have subscribers. Equal on all ranks.
+  bool is_gather_due() const { return is_gather_due_; }
+
+  /// Returns the nodes with subscribers, in ascending order.
+  Buffer<LocalIndex> list_nodes() const;
+
   std::span<const LocalIndex> get_indexes(Rank subscriber) const { return indexes_[subscriber]; }
 
  private:
   const Shard& shard_;
   const PathLimits& limits_;
+  std::size_t node_count_;
+  bool is_gather_due_ = false;
   Outbox<LocalIndex> indexes_;     ///< By subscriber, ascending.
   std::uint64_t total_count_ = 0;  ///< An upper bound on the subscriptions of all ranks.
 };
 
-/// Collective. Makes all `links` final, in 2 + log2(the longest path) exchanges, and one more for each step
-/// in which subscriptions converge on a few ranks. Requires that there is no cycle, or that `append_path`
-/// ends a path that has passed around one. Takes about four times the memory of `links`.
+/// Collective. Makes all `links` final, in at most 4 + log2(the longest path) exchanges, and one more for
+/// each step in which subscriptions converge on a few ranks. Requires a layout whose IDs ascend with the
+/// ranks, and that there is no cycle, or that `append_path` ends a path that has passed around one. Takes
+/// about four times the memory of `links`.
 template <PathLink Link>
 void double_links(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links) {
   const Shard& shard = layout.get_shard();
@@ -59,12 +71,13 @@ void double_links(const NodeLayout& layout, const PathLimits& limits, Buffer<Lin
     active_links.push_back({index, narrow_cast(nodes.size())});
     nodes.push_back(links[index].next);
   }
-  LinkSubscribers subscribers(shard, limits);
+  LinkSubscribers subscribers(shard, limits, links.size());
   bool needs_requests = true;
   for (std::uint64_t step_count = 1;; ++step_count) {
     check_step_count("pointer jumping", step_count, kMaxDoublingStepCount);
     const LookupPlan plan(shard.rank_count, nodes, layout.get_locator());
     if (needs_requests) subscribers.receive_requests(plan);
+    if (subscribers.is_gather_due()) follow_gathered_paths(layout, subscribers.list_nodes(), links);
     Outbox<Link> replies(shard.rank_count);
     Outbox<ForwardedSubscription> forwarded(shard.rank_count);
     for (Rank rank = 0; rank < shard.rank_count; ++rank) {
@@ -87,6 +100,7 @@ void double_links(const NodeLayout& layout, const PathLimits& limits, Buffer<Lin
     }
     std::size_t active_count = 0;
     for (const auto [index, offset] : active_links) {
+      if (links[index].is_final()) continue;
       const std::uint32_t request = plan.get_request_indexes()[offset];
       extend_link(layout, index, suffixes[request], links[index]);
       if (!links[index].is_final()) active_links[active_count++] = {index, next_offsets[request]};

@@ -48,18 +48,21 @@ class NodeLayout {
   std::vector<StateId> first_nodes_;
 };
 
-/// Bound the memory and the messages of a rank. They may differ between ranks, and change no result.
+/// Bound the memory and the messages of a rank. They change no result, and most may differ between ranks.
 struct PathLimits {
   /// `batch_record_count` is that of RefineOptions.
   static PathLimits choose_limits(const Shard& shard, std::size_t batch_record_count = UINT32_MAX) {
     constexpr std::uint64_t kResidentBytesPerState = 52;
     constexpr std::uint64_t kBytesPerLookup = 80;
+    constexpr std::uint64_t kMaxGatheredCount = 1U << 18;  // About as slow as an exchange.
     constexpr std::size_t kMinCount = 1U << 14;
     const std::size_t min_count = shard.local_state_count / 8 + kMinCount;
     const std::size_t spare_count =
         shard.memory.get_spare_bytes(kResidentBytesPerState * shard.local_state_count) / kBytesPerLookup;
     return {std::min(std::max(spare_count, min_count), batch_record_count),
-            std::min(min_count, batch_record_count)};
+            std::min(min_count, batch_record_count),
+            std::min<std::uint64_t>(shard.shape.state_count / shard.rank_count / 8 + kMinCount,
+                                    kMaxGatheredCount)};
   }
 
   /// Returns the least multiple of `max_doubled_count` that is not below `node_count`.
@@ -69,6 +72,8 @@ struct PathLimits {
 
   std::size_t slice_size;         ///< The lookups in one exchange.
   std::size_t max_doubled_count;  ///< The nodes in double_links.
+  /// One rank finishes up to this many nodes of double_links. Equal on all ranks.
+  std::uint64_t max_gathered_count = 0;
   /// No rank gets more forwarded subscriptions in a step of double_links than this, or 4 times the mean.
   std::uint64_t max_forwarded_count = 1U << 20;
 };

@@ -42,6 +42,7 @@ class ShortcutSchedule {
     if (!run_steps_until_slow(std::max(estimate_shortcut_cost() / kCostPerInitialStep, kRateInterval)))
       return;
     const bool is_compressible = row_cost_ == 1;
+    shard_.report_step({"choosing parents"});
     graph_ = build_parent_graph(context_, search_.get_edges(), is_compressible);
     for (std::uint64_t step_count = kFirstGroupStepCount; search_with_forests(is_compressible ? 2 : 1);
          step_count = std::min<std::uint64_t>(step_count * kBackoffFactor, UINT32_MAX)) {
@@ -59,7 +60,9 @@ class ShortcutSchedule {
   bool search_with_forests(unsigned min_forest_count) {
     for (unsigned forest_count = 1;; ++forest_count) {
       const StateCount old_count = search_.get_unvisited_count();
+      shard_.report_step({"finding roots"});
       ForestShortcut forest(context_, search_, *graph_);
+      shard_.report_step({"searching with a forest"});
       if (!run_steps_until_slow(kRateInterval, &forest)) return false;
       if (forest_count >= min_forest_count &&
           search_.get_unvisited_count() > kMaxUnvisitedFraction * old_count)
