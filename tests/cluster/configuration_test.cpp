@@ -18,15 +18,15 @@ std::vector<HostEntry> parse_hosts(const std::string& text) {
 
 TEST(HostsFileTest, AcceptsFilesOfAnyEditor) {
   EXPECT_THAT(parse_hosts("\xEF\xBB\xBF"
-                          "Alpha\r\n\r\n# comment\n  10.0.0.2:9000\teu-1 # rack 2\r\n[fd00::1]:80"),
-              testing::ElementsAre(HostEntry{"alpha"}, HostEntry{"10.0.0.2", 9000, "eu-1"},
+                          "Alpha1\r\n\r\n# comment\n  10.0.0.2:9000\teu-1 # rack 2\r\n[fd00::1]:80"),
+              testing::ElementsAre(HostEntry{"alpha1"}, HostEntry{"10.0.0.2", 9000, "eu-1"},
                                    HostEntry{"fd00::1", 80}));
 }
 
 TEST(HostsFileTest, AcceptsSpreadsheetsAndSkipsTheirHeader) {
   for (const char* text :
-       {"Host Zone\na z1\nb z2\n", "# nodes\ra z1\rb z2\r", "ip_address;rack\n\"a\";z1\nb;z2;\n"}) {
-    EXPECT_THAT(parse_hosts(text), testing::ElementsAre(HostEntry{"a", {}, "z1"}, HostEntry{"b", {}, "z2"}))
+       {"Host Zone\na1 z1\nb z2\n", "# nodes\ra1 z1\rb z2\r", "ip_address;rack\n\"a1\";z1\nb;z2;\n"}) {
+    EXPECT_THAT(parse_hosts(text), testing::ElementsAre(HostEntry{"a1", {}, "z1"}, HostEntry{"b", {}, "z2"}))
         << text;
   }
 }
@@ -54,7 +54,7 @@ TEST(CredentialsTest, AcceptsOnlyTheToken) {
 using ClusterDirectoryTest = ClusterTest;
 
 TEST_F(ClusterDirectoryTest, NodesOfOneHostGetDistinctPortsAndPrivateFiles) {
-  get_directory().create_cluster(parse_hosts("a\na:7401\na:7402\nb"), {.data_root = "/data"});
+  get_directory().create_cluster(parse_hosts("host\na\na:7401\na:7402\nb"), {.data_root = "/data"});
   std::set<std::uint16_t> ports;
   for (const NodeId node_id : {0, 1, 2}) {
     const NodeAddress address = get_config(node_id).address;

@@ -136,7 +136,6 @@ class HostsReader {
     add_entry(
         parse_at_line([&] { return has_zone_column ? parse_entry_syntax(text) : parse_host_entry(text); }));
     if (entries_.size() == 1) first_line_ = {line, reader_.get_line_number()};
-    later_host_has_capital_ |= entries_.size() > 1 && std::ranges::any_of(words[0], absl::ascii_isupper);
   }
 
   void read_comment() {
@@ -238,33 +237,16 @@ class HostsReader {
     entries_.push_back(entry);
   }
 
-  /// A header of unknown words shows only in that it differs in form from all later lines.
+  /// A plain word in the first line cannot be told from a column name in any language.
   void reject_unknown_header() const {
     static const std::regex kGeneratedName(
         R"((column|col|field|_c)_?[01] \1_?[12]|v1 v2|(column|field|_c)_?[01] )");
     const HostEntry& first = entries_[0];
-    const std::span others = std::span(entries_).subspan(1);
-    if (others.empty() || first.api_port || is_loopback_host(first.host)) return;
-    // Above HOST:PORT ZONE, a header would have two words.
-    const auto has_port_and_zone = [](const HostEntry& entry) {
-      return entry.api_port && !entry.zone.empty();
-    };
-    if (first.zone.empty() && has_port_and_zone(others[0])) return;
-    const auto& [line, line_number] = first_line_;
-    const bool is_word = !has_digit(first.host) && first.host.find('.') == std::string::npos;
-    const bool has_capital = std::ranges::any_of(split_words(line)[0], absl::ascii_isupper);
-    const bool is_csv = line.find_first_of(",;|\"") != std::string::npos;
-    const auto is_numbered = [](const HostEntry& entry) { return has_digit(entry.host); };
-    const auto has_underscore = [](const HostEntry& entry) {
-      return entry.host.find('_') != std::string::npos;
-    };
-    const bool is_unlike_others = (has_capital && !later_host_has_capital_) ||
-                                  (has_underscore(first) && std::ranges::none_of(others, has_underscore)) ||
-                                  std::ranges::all_of(others, is_ip_address, &HostEntry::host) ||
-                                  (is_csv && std::ranges::all_of(others, is_numbered));
-    if (!(is_word && is_unlike_others) &&
-        !std::regex_match(first.host + " " + absl::AsciiStrToLower(first.zone), kGeneratedName))
+    if (entries_.size() == 1 || first.api_port || is_loopback_host(first.host)) return;
+    const bool is_word = !has_digit(first.host) && first.host.find_first_of(".:") == std::string::npos;
+    if (!is_word && !std::regex_match(first.host + " " + absl::AsciiStrToLower(first.zone), kGeneratedName))
       return;
+    const auto& [line, line_number] = first_line_;
     reject_line(
         path_, line_number,
         fmt::format(
@@ -284,7 +266,6 @@ class HostsReader {
 
   // Evidence of a header that was not recognized.
   std::pair<std::string, std::uint64_t> first_line_;  ///< The text and the line number of `entries_[0]`.
-  bool later_host_has_capital_ = false;
   std::uint64_t swapped_header_line_ = 0;
 };
 
