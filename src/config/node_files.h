@@ -21,6 +21,7 @@ struct NodeFiles {
         members(etcd_directory / "members.json"),
         member_generation(etcd_directory / "generation.json"),
         import_directory(config.data_directory / "etcd-import"),
+        discarded_database(config.data_directory / "etcd-discarded.db"),
         store_seal(config.data_directory / "cluster/records-seal"),
         store_seal_identity(config.runtime_directory / "records-seal.json"),
         seal(etcd_directory / "seal"),
@@ -41,6 +42,7 @@ struct NodeFiles {
   std::filesystem::path members;                   ///< The etcd members as this node's member last knew them.
   std::filesystem::path member_generation;         ///< The Generation of the member, if that was rebuilt.
   std::filesystem::path import_directory;          ///< Becomes `etcd_directory` when a rebuild has filled it.
+  std::filesystem::path discarded_database;        ///< See DiscardedDatabase.
   std::filesystem::path store_seal;                ///< See store_seal.h.
   std::filesystem::path store_seal_identity;       ///< See store_seal.h.
   std::filesystem::path seal;                      ///< See disk_seal.h.

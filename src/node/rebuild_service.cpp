@@ -18,6 +18,7 @@ constexpr MethodId kStoreQueryMethod = 222;
 constexpr MethodId kListAddressesMethod = 223;  ///< Known node IDs to the addresses of the others.
 
 constexpr auto kSealCheckInterval = 200ms;
+constexpr auto kRescueCheckInterval = 500ms;
 constexpr auto kReportCallTimeout = 3s;
 constexpr auto kPageCallTimeout = 30s;
 constexpr int kMaxRetryPauseMilliseconds = 1000;
@@ -46,11 +47,15 @@ RebuildService::RebuildService(const NodeConfig& config, Transport& transport, M
       membership_(membership),
       store_(store),
       seal_(config, store),
+      discarded_database_(config),
       seal_task_("sealing the record store", kSealCheckInterval,
                  [this] {
                    if (has_current_publication()) seal_.mark_intact();
                  }),
-      rebuild_task_("rebuilding etcd", 1h, [this] { run_requested_rebuild(); }) {
+      rebuild_task_("rebuilding etcd", kRescueCheckInterval, [this] {
+        run_requested_rebuild();
+        request_rescue_if_needed();
+      }) {
   serve_store_calls<StoreQuery>(kStoreQueryMethod, [this](const StoreQuery& query) {
     StoreReport report =
         answer_store_query(store_, query, membership_.get_incarnation(), seal_.get_disk_state());
@@ -134,6 +139,11 @@ std::vector<NodeAddress> RebuildService::list_stored_addresses(const std::set<No
   });
 }
 
+void RebuildService::request_rescue_if_needed() {
+  if (!has_current_publication() || !discarded_database_.needs_rebuild(store_)) return;
+  request_rebuild({.id = absl::BitGen()(), .generation = membership_.get_history().generation});
+}
+
 void RebuildService::run_requested_rebuild() {
   std::unique_lock lock(mutex_);
   const std::optional<RebuildRequest> request = request_;
@@ -159,8 +169,9 @@ bool RebuildService::is_fulfilled(const RebuildRequest& request) const {
 void RebuildService::run_rebuild(const RebuildRequest& request) {
   spdlog::info("event=rebuild_started");
   std::set<NodeId> nodes;
-  const std::optional<RebuiltRecords> records = collect_records(request, nodes);
+  std::optional<RebuiltRecords> records = collect_records(request, nodes);
   if (!records) return;
+  discarded_database_.rescue_jobs(*records);
   const MemberList& members = records->members;
   membership_.replace_etcd(
       {members.generation, members.changes}, {nodes.begin(), nodes.end()},

@@ -5,13 +5,15 @@
 #include "base/periodic_task.h"
 #include "cluster/membership/membership.h"
 #include "cluster/provisioning/rebuild_messages.h"
+#include "node/discarded_database.h"
 #include "node/store_seal.h"
 #include "records/rebuild.h"
 
 namespace dfamin {
 
 /// Answers the queries of any node's Rebuild from this node's store, and runs the rebuilds that are requested
-/// of this node. A rebuild ends with Membership::needs_restart on all nodes.
+/// of this node or that its DiscardedDatabase needs. A rebuild ends with Membership::needs_restart on all
+/// nodes.
 class RebuildService {
  public:
   /// Must precede the first publication to `store`.
@@ -29,6 +31,7 @@ class RebuildService {
   RebuildStatus get_status();
   std::vector<NodeAddress> list_stored_addresses(const std::set<NodeId>& excluded_nodes);
 
+  void request_rescue_if_needed();
   void run_requested_rebuild();
   bool is_fulfilled(const RebuildRequest& request) const;
   void run_rebuild(const RebuildRequest& request);
@@ -41,6 +44,7 @@ class RebuildService {
   Membership& membership_;
   RecordStore& store_;
   StoreSeal seal_;
+  DiscardedDatabase discarded_database_;  // Only `rebuild_task_` uses it.
   std::stop_source stop_source_;
   std::mutex mutex_;  // Guards the next two members.
   std::optional<RebuildRequest> request_;

@@ -1,5 +1,7 @@
-"""Faults around the upgrade from 0.4.0, when only etcd has the job records."""
+"""Faults around the upgrade from 0.4.0 and earlier, when only etcd has the job records."""
 
+import base64
+import os
 import shutil
 import signal
 import time
@@ -14,16 +16,16 @@ OLD_BINARY = find_release_binary("0.4.0")
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason=MISSING_BINARY_MESSAGE)
 
 
-def start_old_release(cluster):
+def start_old_release(cluster, binary=OLD_BINARY):
     shutil.rmtree(cluster.directory)
-    run_program(OLD_BINARY, "cluster", "init", "--hosts", cluster.root / "hosts.txt", "--directory",
+    run_program(binary, "cluster", "init", "--hosts", cluster.root / "hosts.txt", "--directory",
                 cluster.directory, *cluster.options)
-    cluster.node_binary = OLD_BINARY
+    cluster.node_binary = binary
     cluster.start_all()
 
 
-def complete_old_job(cluster, name, input_file):
-    run_program(OLD_BINARY, "submit", name, input_file, "--wait", env=cluster.environment)
+def complete_old_job(cluster, name, input_file, binary=OLD_BINARY):
+    run_program(binary, "submit", name, input_file, "--wait", env=cluster.environment)
 
 
 def assert_has_job(cluster, name):
@@ -157,3 +159,87 @@ def test_backup_of_the_old_release_is_restored_after_a_rebuild(tmp_path, small_i
             replace_directory(tmp_path / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
         cluster.start_all()
         assert_has_job(cluster, "job")
+
+
+def cut_log_after(machine, text):
+    """Removes the records of the Raft log that follow the one with `text`, as if etcd had been killed before
+    its next write. The commit index that includes an entry is always in a later record."""
+    path, = (machine / "data/etcd/member/wal").glob("*.wal")
+    content = path.read_bytes()
+    end = 0
+    while end <= content.index(text):
+        length_word = int.from_bytes(content[end:end + 8], "little")
+        end += 8 + length_word % (1 << 56) + (length_word >> 56) % 8
+    os.truncate(path, end)
+
+
+def start_diverged_cluster(cluster, binary, input_file):
+    """Release 0.3.0 completes "first", and recovers from node 0, whose database has applied a write beyond
+    the commit index in its log. From then on, only that database accepts the writes about jobs."""
+    start_old_release(cluster, binary)
+    complete_old_job(cluster, "first", input_file, binary)
+    run_program(binary, "upload", "uploaded", input_file, env=cluster.environment)
+    assert cluster.call_etcd(0, "kv/put", {"key": base64.b64encode(b"last-write").decode()})
+    wait_until(lambda: b"last-write" in (cluster.get_machine(0) / "data/etcd/member/snap/db").read_bytes())
+    cluster.stop_processes(range(3))
+    cut_log_after(cluster.get_machine(0), b"last-write")
+    run_program(binary, "cluster", "recover", "--config", cluster.get_machine(0) / "node.toml",
+                "--accept-data-loss")
+    for node_id in (1, 2):
+        shutil.rmtree(cluster.get_machine(node_id) / "data/etcd")
+        (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
+    cluster.start_all()
+
+
+def get_revision(cluster, node_id):
+    reply = wait_until(lambda: cluster.call_etcd(node_id, "kv/range", {"key": "AA=="}))
+    return int(reply["header"]["revision"])
+
+
+@pytest.mark.parametrize("survivor_start", ["together", "late_after_reboot"])
+def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_path, dfamin, survivor_start):
+    binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
+    # The other databases get only the creation of these jobs, so their IDs there include that of the first.
+    names = ["first", "uploaded", *(f"job-{index}" for index in range(16))]
+    inputs = {name: tmp_path / f"{name}.dfa" for name in names}
+    for index, name in enumerate(names):
+        dfamin.run("generate", "counter", "--states", 100 + max(index, 1), "-o", inputs[name])
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_diverged_cluster(cluster, binary, inputs["first"])
+        for name in names[1:]:
+            complete_old_job(cluster, name, inputs[name], binary)
+        assert get_revision(cluster, 0) > get_revision(cluster, 1) + len(names)
+        cluster.stop_processes(range(3), signal.SIGTERM)
+
+        cluster.node_binary = BINARY
+        if survivor_start == "late_after_reboot":
+            cluster.simulate_reboot(0)
+            cluster.start_processes([1, 2])
+            wait_until(lambda: cluster.get_job_code("first", 1) == 200)
+        cluster.start_processes({0, 1, 2} - set(cluster.processes))
+        wait_until(lambda: "event=rebuild_finished" in cluster.read_log(0))
+        cluster.start_all()
+        assert {job["name"]: job["state"] for job in cluster.run_json("jobs")} == dict.fromkeys(names, "complete")
+        for name in names:
+            expected = dfamin.run_json("minimize", inputs[name], "-o", tmp_path / "expected.dfa")
+            assert_downloads(cluster, name, expected["digest"])
+        wait_until(lambda: not list(tmp_path.glob("machine-*/data/etcd-discarded.db")))
+
+
+def test_job_that_an_earlier_release_deleted_does_not_return_from_a_lagging_database(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_old_release(cluster)
+        complete_old_job(cluster, "deleted", small_input)
+        cluster.stop_processes([2], signal.SIGTERM)
+        run_program(OLD_BINARY, "delete", "deleted", env=cluster.environment)
+        complete_old_job(cluster, "job", small_input)
+        cluster.stop_processes([0, 1], signal.SIGTERM)
+        cluster.node_binary = BINARY
+        cluster.simulate_reboot(2)
+        cluster.start_processes([0, 1])
+        wait_until(lambda: cluster.get_job_code("job", 0) == 200)
+        cluster.start_processes([2])
+        wait_until(lambda: "joining etcd as a learner" in cluster.read_log(2))
+        wait_until(lambda: not (cluster.get_machine(2) / "data/etcd-discarded.db").exists())
+        assert [job["name"] for job in cluster.run_json("jobs")] == ["job"]
+        assert "event=rebuild_started" not in cluster.read_log(2)

@@ -106,12 +106,16 @@ KeyValue decode_unchecked_entry(const json& entry) {
           .lease = static_cast<LeaseId>(get_integer(entry, "lease"))};
 }
 
-KeyValue decode_entry(const json& encoded) {
-  KeyValue entry = decode_unchecked_entry(encoded);
+bool remove_checksum(KeyValue& entry) {
   const std::string checksum =
       entry.value.substr(std::max(entry.value.size(), kChecksumSize) - kChecksumSize);
   entry.value.resize(entry.value.size() - checksum.size());
-  if (checksum != compute_checksum(entry.key, entry.value)) {
+  return checksum == compute_checksum(entry.key, entry.value);
+}
+
+KeyValue decode_entry(const json& encoded) {
+  KeyValue entry = decode_unchecked_entry(encoded);
+  if (!remove_checksum(entry)) {
     throw DamagedMemberError(fmt::format("an etcd member returned the key \"{}\" with a wrong checksum",
                                          absl::CHexEscape(entry.key)));
   }

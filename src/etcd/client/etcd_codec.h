@@ -24,6 +24,8 @@ nlohmann::json encode_transaction(const Transaction& transaction);
 nlohmann::json encode_barrier();
 
 KeyValue decode_unchecked_entry(const nlohmann::json& entry);
+/// Makes the value of `entry`, as etcd stores it, the written one. Returns whether its checksum is right.
+bool remove_checksum(KeyValue& entry);
 // These throw DamagedMemberError.
 KeyValue decode_entry(const nlohmann::json& encoded);
 RangeResult decode_range(nlohmann::json& reply);

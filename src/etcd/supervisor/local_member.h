@@ -43,7 +43,7 @@ class LocalMember {
 
   /// Whether the directory belongs to a fork, or precedes the rebuild of `generation`.
   bool is_superseded(Generation generation) const;
-  /// Kills the process if it runs.
+  /// Kills the process if it runs. Keeps the database as NodeFiles::discarded_database.
   void erase_directory();
   /// Declares that the member has caught up with a quorum.
   void mark_intact();

@@ -28,10 +28,6 @@ std::vector<Operation> make_job_reads(const std::string& name) {
   return reads;
 }
 
-std::string get_entry_key(const KeyMapping& prefix, const KeyValue& entry) {
-  return prefix.entry_key + entry.key.substr(prefix.etcd_key.size());
-}
-
 Revision get_mod_revision(std::span<const KeyValue> entries) {
   return entries.empty() ? 0 : entries[0].mod_revision;
 }
@@ -167,7 +163,7 @@ JobReading EtcdRecordDatabase::read_job(const TransactionResult& result, std::si
       continue;
     }
     for (const KeyValue& entry : entries)
-      reading.job.entries[get_entry_key(prefix, entry)] = {entry.mod_revision, entry.value};
+      reading.job.entries[prefix.get_entry_key(entry.key)] = {entry.mod_revision, entry.value};
   }
   return reading;
 }
@@ -187,7 +183,7 @@ void EtcdRecordDatabase::read_prefix(const KeyMapping& prefix, std::size_t key_c
   std::size_t new_count = 0;
   const auto add_entry = [&](KeyValue entry) {
     if (entry.create_revision > revision) return;
-    const std::string key = get_entry_key(prefix, entry);
+    const std::string key = prefix.get_entry_key(entry.key);
     new_count += known == nullptr || !known->entries.contains(key) ? 1 : 0;
     reading.job.entries[key] = {std::min(entry.mod_revision, latest_revision_), std::move(entry.value)};
   };

@@ -59,6 +59,10 @@ RecordStage get_stage(const JobRecord& record) {
   return record.state == JobState::kUploading ? RecordStage::kUploading : RecordStage::kSealed;
 }
 
+bool is_portable_head(const KeyValue& head) {
+  return decode_record(head.value).value("creation_position", Revision{0}) != 0;
+}
+
 StoredJob decode_stored_head(const KeyValue& head) {
   const Job job = decode_job(head);
   const JobRecord& record = job.record;
@@ -72,8 +76,8 @@ StoredJob decode_stored_head(const KeyValue& head) {
     header.end_revision = job.revision;
   }
   // Encoded anew if decode_job has derived fields from the create_revision.
-  const bool is_portable = decode_record(head.value).value("creation_position", Revision{0}) != 0;
-  return {std::move(header), {{kHeadKey, {job.revision, is_portable ? head.value : encode_record(record)}}}};
+  return {std::move(header),
+          {{kHeadKey, {job.revision, is_portable_head(head) ? head.value : encode_record(record)}}}};
 }
 
 Operation make_entry_operation(const StoredJob& job, const std::string& key) {

@@ -19,6 +19,9 @@ struct KeyMapping {
   std::string entry_key;
   std::string etcd_key;
   std::size_t page_size = 0;  ///< Of the reads of a prefix.
+
+  /// For a key with the prefix `etcd_key`.
+  std::string get_entry_key(const std::string& key) const { return entry_key + key.substr(etcd_key.size()); }
 };
 
 /// Returns the single keys. The first is the head.
@@ -26,6 +29,9 @@ std::vector<KeyMapping> list_stored_keys(const JobKeys& keys);
 std::vector<KeyMapping> list_stored_prefixes(const JobKeys& keys);
 
 RecordStage get_stage(const JobRecord& record);
+
+/// Whether release 0.5.0 or a later one has written `head`, so that no field depends on its create_revision.
+bool is_portable_head(const KeyValue& head);
 
 /// Returns the job with only its head, and without a generation and a placement digest.
 StoredJob decode_stored_head(const KeyValue& head);
