@@ -13,6 +13,7 @@ enum class HolderHealth : std::uint8_t {
   kSlow,       ///< A read has recently failed on it or been hedged against it.
   kUnhealthy,  ///< According to the membership.
   kStalled,    ///< A call of this node is overdue.
+  kSilent,     ///< Both of those.
   kExcluded,   ///< It is never asked.
 };
 

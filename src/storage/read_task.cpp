@@ -107,7 +107,7 @@ class ReadTask {
     // On a saturated link all holders have overdue calls, and so none gets a hedge.
     if ((!holder.calls.empty() && holder.calls.front().is_overdue) ||
         context_.history.has_overdue_call(holder.node))
-      return HolderHealth::kStalled;
+      return is_unhealthy ? HolderHealth::kSilent : HolderHealth::kStalled;
     if (is_unhealthy) return HolderHealth::kUnhealthy;
     return context_.history.is_slow(holder.node) ? HolderHealth::kSlow : HolderHealth::kGood;
   }
@@ -121,7 +121,7 @@ class ReadTask {
 
   void plan_read(PlannedRead& read) {
     const std::vector<std::size_t> selected =
-        read.select_sources([&](NodeId node) { return get_holder(node).health; }, HolderHealth::kStalled);
+        read.select_sources([&](NodeId node) { return get_holder(node).health; }, HolderHealth::kSilent);
     read.is_blocked = selected.empty();
     read.has_been_blocked |= read.is_blocked;
     if (read.is_blocked) handle_blocked_read(read);
@@ -299,6 +299,9 @@ class ReadTask {
   void mark_overdue_calls() {
     const Clock::time_point late_time =
         Clock::now() - std::max(kMinHedgeDelay, 4 * context_.history.get_mean_latency());
+    // However long the queues of the healthy holders are, they must be asked before the read times out.
+    const Clock::time_point unhealthy_late_time =
+        std::max(late_time, Clock::now() - context_.options.operation_timeout / 4);
     std::vector<Holder*> late_holders;
     std::uint64_t hedge_bytes = 0;
     const auto add_cost = [&](const Fetch& fetch) {
@@ -309,7 +312,10 @@ class ReadTask {
     };
     for (auto& [key, holder] : holders_) {
       const auto oldest = std::ranges::find(holder.calls, false, &Call::is_overdue);
-      if (oldest == holder.calls.end() || oldest->start_time > late_time) continue;
+      const bool is_unhealthy = holder.health == HolderHealth::kUnhealthy;
+      if (oldest == holder.calls.end() ||
+          oldest->start_time > (is_unhealthy ? unhealthy_late_time : late_time))
+        continue;
       late_holders.push_back(&holder);
       hedge_bytes += kMessageCostBytes *
                      get_locator(oldest->fetches.front().read->get_range().fragment.segment).data_count;
