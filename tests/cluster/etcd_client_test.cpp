@@ -107,9 +107,20 @@ TEST_F(EtcdClientTest, RefusesAnEtcdThatLacksTheRequiredHistory) {
     EtcdClientOptions options = make_options();
     options.timeout = 1s;
     EtcdClient etcd(options);
-    etcd.get_key("key");
+    const auto read_error = [&]() -> std::string {
+      try {
+        etcd.get_key("key");
+        return "";
+      } catch (const UnavailableError& error) {
+        return error.what();
+      }
+    };
+    // On a busy machine, a call can also exceed the short timeout.
+    ASSERT_TRUE(wait_until([&] { return read_error().empty(); }));
     etcd.get_gateway().require_history(history);
-    EXPECT_THAT([&] { etcd.get_key("key"); }, ThrowsMessage<UnavailableError>(HasSubstr("history")));
+    std::string error;
+    EXPECT_TRUE(wait_until([&] { return (error = read_error()).find("Timeout") == std::string::npos; }));
+    EXPECT_THAT(error, HasSubstr("history"));
   }
 }
 

@@ -146,7 +146,8 @@ TEST_F(RepairTest, ReadAvoidsCorruptFragmentAndTriggersItsRepair) {
   start_cluster(3);
   corrupt_fragment();
   stored.expect_readable(*cluster->open_store(1));
-  EXPECT_EQ(get_status(1).corrupt_fragment_count, 1);
+  // A hedge can complete the read before the holder has read its own copy.
+  EXPECT_TRUE(wait_until([&] { return get_status(1).corrupt_fragment_count == 1; }));
   wait_for_redundancy();
   expect_readable_from({1});
 }
