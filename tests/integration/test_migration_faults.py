@@ -219,8 +219,9 @@ def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_p
         cluster.start_processes({0, 1, 2} - set(cluster.processes))
         wait_until(lambda: "event=rebuild_finished" in cluster.read_log(0))
         cluster.start_all()
-        assert {job["name"]: job["state"] for job in cluster.run_json("jobs")} == dict.fromkeys(names, "complete")
+        assert sorted(job["name"] for job in cluster.run_json("jobs")) == sorted(names)
         for name in names:
+            cluster.run("wait", name)  # The other databases have the seal of "uploaded", so it runs again.
             expected = dfamin.run_json("minimize", inputs[name], "-o", tmp_path / "expected.dfa")
             assert_downloads(cluster, name, expected["digest"])
         wait_until(lambda: not list(tmp_path.glob("machine-*/data/etcd-discarded.db")))
