@@ -6,12 +6,14 @@ dfamin_add_test(job
     decisions_test.cpp
     fault_detector_test.cpp
     job_lifecycle_test.cpp
+    job_rescue_test.cpp
     job_status_test.cpp
     link_survey_test.cpp
     oom_kill_marker_test.cpp
     planning_test.cpp
     receipt_test.cpp
     redundancy_problems_test.cpp
+    slow_node_policy_test.cpp
     upload_committer_test.cpp
   LIBRARIES dfamin_node storage_test_cluster
 )

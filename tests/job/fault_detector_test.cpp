@@ -16,8 +16,11 @@ constexpr NodeId kTarget = 5;
 constexpr double kStepSeconds = 0.25;
 constexpr std::uint64_t kBytesPerStep = 10'000'000;
 
+/// Rank 0 commits in each step, and a node waits for the others during half of it.
 void compute_normally(WorkerReport& report) {
   ++report.operation_count;
+  ++report.commit_count;
+  report.counters.waiting_seconds += kStepSeconds / 2;
   report.counters.cpu_seconds += kStepSeconds;
   report.counters.traffic_bytes += kBytesPerStep;
   report.counters.collective_bytes_received += kBytesPerStep;
@@ -26,12 +29,21 @@ void compute_normally(WorkerReport& report) {
 void wait_for_node(WorkerReport& report, NodeId node_id) {
   report.awaited_nodes = {node_id};
   report.wait_seconds += kStepSeconds;
+  report.counters.waiting_seconds += kStepSeconds;
 }
 
 void wait_for_target(WorkerReport& report) { wait_for_node(report, kTarget); }
 
 auto is_target_fault(FaultKind kind) {
   return Optional(testing::AllOf(Field(&Fault::kind, kind), Field(&Fault::suspects, ElementsAre(kTarget))));
+}
+
+Job make_running_job(const ClusterView& view, const std::vector<Recovery>& recoveries = {}) {
+  Job job;
+  job.record.plan =
+      plan_on_healthy_nodes({.requested_worker_count = static_cast<std::uint32_t>(view.nodes.size())}, view);
+  job.record.recoveries = recoveries;
+  return job;
 }
 
 class FaultDetectorTest : public testing::Test {
@@ -65,21 +77,23 @@ class FaultDetectorTest : public testing::Test {
   void delay_target_by_one_operation() { --reports_.at(kTarget).operation_count; }
   std::optional<Fault> pause_coordinator(double seconds) { return detector_.detect_fault(seconds, view_); }
 
+  void begin_epoch(const std::vector<Recovery>& recoveries, double unix_time) {
+    detector_ = {make_running_job(view_, recoveries), unix_time, kStepSeconds};
+  }
+
   std::vector<NodeId> get_slow_nodes() const { return detector_.get_usage().slow_nodes; }
 
  private:
   ClusterView view_ = make_view(kNodeCount);
   std::array<WorkerReport, kNodeCount> reports_;
-  FaultDetector detector_{0, plan_on_healthy_nodes({.requested_worker_count = kNodeCount}, view_),
-                          kStepSeconds};
+  FaultDetector detector_{make_running_job(view_), 0, kStepSeconds};
 };
 
 /// Returns the first fault within 5 s of 400 nodes whose staggered polls `is_silent` ones never answer.
 std::optional<Fault> simulate_silence(const std::function<bool(NodeId)>& is_silent) {
   constexpr NodeId kStepsPerPoll = 8;
   const ClusterView view = make_view(400);
-  FaultDetector detector(0, plan_on_healthy_nodes({.requested_worker_count = 400}, view),
-                         kStepsPerPoll * kStepSeconds);
+  FaultDetector detector(make_running_job(view), 0, kStepsPerPoll * kStepSeconds);
   for (NodeId step = 0; step < 20; ++step) {
     for (NodeId node_id = step % kStepsPerPoll; node_id < 400; node_id += kStepsPerPoll) {
       detector.record_poll(node_id);
@@ -201,7 +215,10 @@ TEST_F(FaultDetectorTest, KeepsANodeThatHasAllTheWork) {
   EXPECT_FALSE(simulate_epoch(600, read_alone, wait_for_target));
   EXPECT_THAT(get_slow_nodes(), ElementsAre(kTarget));
   const auto compute_without_delay = [](WorkerReport& report) {
-    report = {.has_joined = true, .counters = report.counters, .operation_count = report.operation_count};
+    report = {.has_joined = true,
+              .commit_count = report.commit_count,
+              .counters = report.counters,
+              .operation_count = report.operation_count};
     compute_normally(report);
   };
   EXPECT_FALSE(simulate_epoch(20, compute_without_delay, compute_without_delay));
@@ -231,7 +248,7 @@ TEST_F(FaultDetectorTest, ExcludesANodeWithAThirdOfTheProcessor) {
   EXPECT_FALSE(
       simulate_epoch(600, compute_with_share(0.25, 1, /*transfer_load=*/0.75), compute_with_share(1, 0.25)));
   EXPECT_FALSE(simulate_epoch(600, compute_with_share(0.5, 1), compute_with_share(1, 0.5)));
-  EXPECT_THAT(simulate_epoch(12, compute_with_share(0.33, 1), compute_with_share(1, 0.33)),
+  EXPECT_THAT(simulate_epoch(6, compute_with_share(0.33, 1), compute_with_share(1, 0.33)),
               is_target_fault(FaultKind::kSlow));
   EXPECT_THAT(get_slow_nodes(), ElementsAre(kTarget));
 }
@@ -243,6 +260,40 @@ TEST_F(FaultDetectorTest, ExcludesAThrottledNodeUnlessAllAreThrottled) {
   };
   EXPECT_FALSE(simulate_epoch(600, compute_with_pauses, compute_with_pauses));
   EXPECT_THAT(simulate_epoch(15, compute_with_pauses, compute_normally), is_target_fault(FaultKind::kSlow));
+}
+
+void compute_on_a_third_of_a_host(WorkerReport& report) {
+  compute_normally(report);
+  report.counters.steal_seconds += kStepSeconds * 2 / 3;
+}
+
+TEST_F(FaultDetectorTest, ExcludesANodeWhoseHostWithholdsItsProcessors) {
+  EXPECT_FALSE(simulate_epoch(600, compute_on_a_third_of_a_host, compute_on_a_third_of_a_host));
+  EXPECT_THAT(simulate_epoch(5, compute_on_a_third_of_a_host, compute_normally),
+              is_target_fault(FaultKind::kSlow));
+}
+
+TEST_F(FaultDetectorTest, KeepsASlowNodeForWhichNoOtherWaits) {
+  const auto compute_without_waiting = [](WorkerReport& report) {
+    compute_normally(report);
+    report.counters.waiting_seconds = 0;
+  };
+  EXPECT_FALSE(simulate_epoch(600, compute_on_a_third_of_a_host, compute_without_waiting));
+}
+
+TEST_F(FaultDetectorTest, OnlyRecentExclusionsOfSlowNodesDelayTheNext) {
+  const auto find_slow_node = [&](int seconds) {
+    return simulate_epoch(seconds, compute_on_a_third_of_a_host, compute_normally);
+  };
+  const std::vector<Recovery> exclusions(3,
+                                         {.cause = find_slow_node(5).value_or(Fault{}).cause, .time = 100});
+  begin_epoch(exclusions, 110);
+  EXPECT_FALSE(find_slow_node(20));
+  EXPECT_TRUE(find_slow_node(10));
+  begin_epoch(exclusions, 1000);
+  EXPECT_TRUE(find_slow_node(5));
+  begin_epoch(std::vector<Recovery>(3, {.cause = "node 1 stopped or restarted", .time = 100}), 110);
+  EXPECT_TRUE(find_slow_node(5));
 }
 
 TEST_F(FaultDetectorTest, ExcludesADelayedNodeUnlessAllAreDelayed) {

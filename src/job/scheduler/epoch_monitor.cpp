@@ -27,7 +27,7 @@ double choose_poll_interval(const EpochPlan& plan) {
 
 struct EpochMonitor::State {
   State(const Job& job, double poll_interval_seconds)
-      : detector(job.revision, job.record.plan, poll_interval_seconds) {}
+      : detector(job, get_unix_time(), poll_interval_seconds) {}
 
   std::mutex mutex;  ///< Guards all members.
   FaultDetector detector;

@@ -35,14 +35,16 @@ constexpr double kMinOutageSeconds = 1;
 constexpr double kMaxOutageSeconds = 10;
 constexpr double kToleratedOutageFraction = 0.1;
 
-constexpr double kMinSlowSeconds = 8;
+constexpr std::string_view kSlownessSymptom = "ran much slower than the others";
 constexpr double kMinReportedDelaySeconds = 3;
-constexpr double kMinSlowPollCount = 5;
+constexpr double kMaxReportedDelaySeconds = 8;
 /// A node is slow if it has under 1 / kSlowFactor of the processor time or bandwidth that it should have.
 constexpr double kSlowFactor = 4;
 /// Lower, because the health probe misses the first 20 ms of each pause.
 constexpr double kThrottledFactor = 2.5;
-constexpr double kRankAverageSeconds = 2;
+/// For the kernel's exact accounts. A third is slow even if the median node gets only three quarters.
+constexpr double kContentionFactor = 2.2;
+constexpr double kRankAverageSeconds = 0.7;
 constexpr double kMinActiveRankCount = 0.1;
 /// If most nodes get less, all are overloaded, and their shares differ by chance.
 constexpr double kMinUsualProcessorShare = 0.5;
@@ -75,6 +77,15 @@ FaultKind get_fault_kind(ErrorKind kind) {
   }
 }
 
+std::vector<double> list_exclusion_ages(const JobRecord& record, double unix_time) {
+  std::vector<double> ages;
+  for (const Recovery& recovery : record.recoveries) {
+    if (recovery.cause.find(kSlownessSymptom) != std::string::npos)
+      ages.push_back(std::max(0.0, unix_time - recovery.time));
+  }
+  return ages;
+}
+
 }  // namespace
 
 std::string describe_nodes(std::span<const NodeId> node_ids) {
@@ -85,9 +96,11 @@ std::string describe_nodes(std::span<const NodeId> node_ids) {
                      listed.size() < node_ids.size() ? ", ..." : "");
 }
 
-FaultDetector::FaultDetector(Revision epoch, const EpochPlan& plan, double poll_interval_seconds)
-    : epoch_(epoch), poll_interval_seconds_(poll_interval_seconds) {
-  for (const Participant& participant : plan.participants) {
+FaultDetector::FaultDetector(const Job& job, double unix_time, double poll_interval_seconds)
+    : epoch_(job.revision),
+      root_node_(job.record.plan.participants.at(0).node),
+      slow_node_policy_(poll_interval_seconds, list_exclusion_ages(job.record, unix_time)) {
+  for (const Participant& participant : job.record.plan.participants) {
     members_[participant.node] = {participant.incarnation, {.incarnation = participant.incarnation}};
   }
 }
@@ -122,6 +135,9 @@ void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
       member.report.has_joined && seconds > 0) {
     member.cpu_load = (after.cpu_seconds - before.cpu_seconds) / seconds;
     member.paused_fraction = (after.paused_seconds - before.paused_seconds) / seconds;
+    member.steal_fraction = (after.steal_seconds - before.steal_seconds) / seconds;
+    member.waiting_fraction =
+        std::clamp((after.waiting_seconds - before.waiting_seconds) / seconds, 0.0, 1.0);
     // The coordinator does not see its own pauses as silence.
     if (kThrottledFactor * (1 - member.paused_fraction) < 1)
       outage_seconds =
@@ -336,6 +352,7 @@ std::optional<Fault> FaultDetector::detect_flapping(double elapsed_seconds) {
 // needs evidence that the node gets less from its processor or network than the others do.
 std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
   const double running_fraction = 1 - compute_median(&Member::paused_fraction);
+  const double unstolen_fraction = 1 - compute_median(&Member::steal_fraction);
   const double processor_share =
       compute_median([](const Member& member) { return get_processor_share(member).value_or(0); });
   const double cpu_load = compute_median(&Member::cpu_load);
@@ -349,29 +366,32 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
                                          }));
   const std::vector<NodeId> stragglers = find_stragglers();
 
+  EpochSample sample{elapsed_seconds, compute_median(&Member::waiting_fraction),
+                     members_.at(root_node_).report.commit_count};
   for (auto& [node_id, member] : members_) {
-    const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction;
+    const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction ||
+                              (1 - member.steal_fraction) * kContentionFactor < unstolen_fraction;
     const bool shares_processor =
         processor_share > kMinUsualProcessorShare &&
-        get_processor_share(member).value_or(1) * kThrottledFactor < processor_share;
+        get_processor_share(member).value_or(1) * kContentionFactor < processor_share;
     const bool is_loaded = member.cpu_load > std::max(kSkewFactor * cpu_load, 1 / kSlowFactor) ||
                            member.traffic_rate > std::max(kSkewFactor * traffic_rate, queueing_rate);
     const bool is_delayed = member.report.round_trip_seconds > slow_round_trip && !is_loaded;
     const bool is_starved = contains_node(stragglers, node_id) &&
                             member.cpu_load * kSlowFactor < peak_cpu_load &&
                             member.traffic_rate * kSlowFactor < peak_traffic_rate;
-    const bool looks_slow = is_throttled || shares_processor || is_delayed || is_starved;
-    member.slow_seconds =
-        std::max(0.0, member.slow_seconds + (looks_slow ? elapsed_seconds : -elapsed_seconds));
-    const bool delays_others = looks_slow || contains_node(stragglers, node_id);
+    Slowness& slowness = sample.nodes[node_id];
+    if (is_delayed || is_starved) slowness = Slowness::kNetwork;
+    if (is_throttled || shares_processor) slowness = Slowness::kProcessor;
+    const bool delays_others = slowness != Slowness::kNone || contains_node(stragglers, node_id);
     member.delay_seconds =
         std::clamp(member.delay_seconds + (delays_others ? elapsed_seconds : -elapsed_seconds / 2), 0.0,
-                   kMinSlowSeconds);
+                   kMaxReportedDelaySeconds);
   }
-  const double limit_seconds = std::max(kMinSlowSeconds, kMinSlowPollCount * poll_interval_seconds_);
+  const std::vector<NodeId> slow_nodes = slow_node_policy_.select_slow_nodes(sample);
   return detect_member_fault(
-      FaultKind::kSlow, "ran much slower than the others",
-      [&](NodeId /*node_id*/, const Member& member) { return member.slow_seconds > limit_seconds; });
+      FaultKind::kSlow, kSlownessSymptom,
+      [&](NodeId node_id, const Member& /*member*/) { return contains_node(slow_nodes, node_id); });
 }
 
 /// Returns the few nodes for which most others have been waiting, if there are such.

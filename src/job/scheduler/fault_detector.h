@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cluster/membership/cluster_view.h"
+#include "job/scheduler/slow_node_policy.h"
 #include "job/worker/worker_report.h"
 
 namespace dfamin {
@@ -41,8 +42,9 @@ std::string describe_nodes(std::span<const NodeId> node_ids);
 
 class FaultDetector {
  public:
-  /// Each participant is polled every `poll_interval_seconds`.
-  FaultDetector(Revision epoch, const EpochPlan& plan, double poll_interval_seconds);
+  /// For the epoch of `job`, which begins at `unix_time`. Each participant is polled every
+  /// `poll_interval_seconds`.
+  FaultDetector(const Job& job, double unix_time, double poll_interval_seconds);
 
   void record_poll(NodeId node_id);
   void record_report(NodeId node_id, WorkerReport report);
@@ -73,6 +75,8 @@ class FaultDetector {
     // Rates between the last two reports.
     double cpu_load = 0;
     double paused_fraction = 0;
+    double steal_fraction = 0;
+    double waiting_fraction = 0;
     double traffic_rate = 0;
     double peak_cpu_load = 0;
     double peak_traffic_rate = 0;
@@ -81,8 +85,8 @@ class FaultDetector {
     double runnable_rank_count = 0;
     double running_thread_count = 0;  ///< Likewise, with those that serve transfers and repairs.
     double outage_seconds = 0;        ///< The sum of its recent silences.
-    double slow_seconds = 0;          ///< Grows while the node looks slow, and shrinks otherwise.
-    double delay_seconds = 0;         ///< Likewise, but also while the others wait for it. For display only.
+    /// Grows while the node looks slow or the others wait for it, and shrinks otherwise. For display only.
+    double delay_seconds = 0;
   };
 
   /// Returns the part of the processor time that its ranks ask for and its process gets, or nothing if they
@@ -106,7 +110,8 @@ class FaultDetector {
   std::vector<NodeId> find_stragglers() const;
 
   Revision epoch_;
-  double poll_interval_seconds_;
+  NodeId root_node_;
+  SlowNodePolicy slow_node_policy_;
   double now_ = 0;
   std::map<NodeId, Member> members_;
 };

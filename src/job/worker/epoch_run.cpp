@@ -86,6 +86,7 @@ class EpochRun::RankSink : public ProgressSink {
   void commit_checkpoint(const Checkpoint& checkpoint) override {
     if (committer_ == nullptr) return;
     committer_->commit_checkpoint(checkpoint);
+    ++run_.commit_count_;
     run_.pause_point_.pause_if_reached(checkpoint.progress, position_.step_name, true);
   }
 
@@ -131,6 +132,8 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
   report.counters = health_probe_.get_counters();
   for (std::jthread& thread : rank_threads_) report.counters.rank_cpu_seconds += get_cpu_seconds(thread);
   report.counters.storage_bytes = store_->get_bytes_sent() + store_->get_bytes_received();
+  report.counters.waiting_seconds = std::chrono::duration<double>(progress.total_wait_time).count();
+  report.commit_count = commit_count_;
   report.round_trip_seconds = health_probe_.get_round_trip_seconds();
   report.operation_count = progress.operation_count;
   report.wait_seconds = std::chrono::duration<double>(progress.current_wait_time).count();

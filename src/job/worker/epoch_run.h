@@ -61,6 +61,7 @@ class EpochRun {
   std::unique_ptr<NetworkGroup> group_;  ///< Null if the start failed.
   std::optional<CollectiveTrace> trace_;
   HealthProbe health_probe_;
+  std::atomic<std::uint64_t> commit_count_ = 0;
   PausePoint pause_point_;
 
   std::mutex

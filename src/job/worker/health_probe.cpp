@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ctime>
 
+#include "base/scheduler_times.h"
+
 namespace dfamin {
 namespace {
 
@@ -30,6 +32,7 @@ ActivityCounters HealthProbe::get_counters() const {
   return {.clock_seconds = sample_time_,
           .cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
           .paused_seconds = paused_seconds_,
+          .steal_seconds = std::chrono::duration<double>(read_machine_delays().steal_time).count(),
           .traffic_bytes = traffic.bytes_sent + traffic.bytes_received,
           .collective_bytes_received = transport_.get_traffic(Lane::kCollective).bytes_received};
 }

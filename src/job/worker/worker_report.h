@@ -34,6 +34,8 @@ struct ActivityCounters {
   double rank_runnable_seconds = 0;  ///< In which those ranks waited for a processor.
   std::uint64_t storage_bytes = 0;   ///< That the epoch has sent to or received from storage.
   double paused_seconds = 0;         ///< In which the process could not run at all.
+  double steal_seconds = 0;          ///< See MachineDelays.
+  double waiting_seconds = 0;        ///< See GroupProgress::total_wait_time.
   std::uint64_t traffic_bytes = 0;
   std::uint64_t collective_bytes_received = 0;
 };
@@ -70,7 +72,8 @@ struct WorkerReport {
   bool has_joined = false;  ///< The node runs the requested epoch. Otherwise the fields below are unset.
 
   EpochError error;
-  bool is_paused = false;  ///< See PausePoint.
+  bool is_paused = false;          ///< See PausePoint.
+  std::uint64_t commit_count = 0;  ///< Of the epoch. Only the node of rank 0 counts them.
   WorkerUsage usage;
   ActivityCounters counters;
   double round_trip_seconds = 0;  ///< The lowest recent mean among a few other nodes.

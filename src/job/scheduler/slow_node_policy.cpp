@@ -1,0 +1,63 @@
+#include "job/scheduler/slow_node_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace dfamin {
+namespace {
+
+/// For the probes, the new epoch and its connections, and reading the states of the excluded nodes.
+constexpr double kRestartSeconds = 3;
+/// The part of a recovery's time that a first slow node may cost. It is below 1 because slowness usually
+/// lasts.
+constexpr double kToleratedDelayFraction = 0.5;
+/// An exclusion is recent for this many times the duration of a recovery.
+constexpr double kRecentRecoveryCount = 64;
+/// Hosts take a machine's processors away in shorter bursts.
+constexpr double kMinSlowSeconds = 4;
+constexpr double kMinSlowPollCount = 2.5;
+
+double get_weight(Slowness slowness) {
+  if (slowness == Slowness::kNone) return -1;
+  return slowness == Slowness::kProcessor ? 1 : 0.5;
+}
+
+}  // namespace
+
+std::vector<NodeId> SlowNodePolicy::select_slow_nodes(const EpochSample& sample) {
+  epoch_seconds_ += sample.seconds;
+  uncommitted_seconds_ += (1 - sample.waiting_fraction) * sample.seconds;
+  if (std::exchange(commit_count_, sample.commit_count) != sample.commit_count)
+    longest_commit_seconds_ = std::max(longest_commit_seconds_, std::exchange(uncommitted_seconds_, 0));
+
+  const double slow_limit = std::max(kMinSlowSeconds, kMinSlowPollCount * poll_interval_seconds_);
+  const double delay_limit = compute_delay_limit();
+  bool is_due = false;
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, slowness] : sample.nodes) {
+    Account& account = accounts_[node_id];
+    const double seconds = get_weight(slowness) * sample.seconds;
+    account.slow_seconds = std::clamp(account.slow_seconds + seconds, 0.0, 2 * slow_limit);
+    account.delay_seconds = std::max(0.0, account.delay_seconds + seconds * sample.waiting_fraction);
+    if (slowness == Slowness::kNone) continue;
+    is_due |= account.slow_seconds > slow_limit && account.delay_seconds >= delay_limit;
+    // The nodes of one machine become slow together, and need only one recovery.
+    if (account.slow_seconds >= slow_limit / 2) node_ids.push_back(node_id);
+  }
+  return is_due ? node_ids : std::vector<NodeId>();
+}
+
+double SlowNodePolicy::estimate_recovery_seconds() const {
+  return kRestartSeconds + longest_commit_seconds_ + uncommitted_seconds_;
+}
+
+double SlowNodePolicy::compute_delay_limit() const {
+  const double recovery_seconds = estimate_recovery_seconds();
+  const auto recent_count = std::ranges::count_if(exclusion_ages_, [&](double age) {
+    return age + epoch_seconds_ < kRecentRecoveryCount * recovery_seconds;
+  });
+  return std::ldexp(kToleratedDelayFraction * recovery_seconds, static_cast<int>(recent_count));
+}
+
+}  // namespace dfamin

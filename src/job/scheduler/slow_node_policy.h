@@ -1,0 +1,60 @@
+// Decides when a node that looks slow has cost enough to pay for the recovery that excludes it. No clock and
+// no sockets. See journal/slow-nodes.md for the bound on what the decisions can lose.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "net/transport.h"
+
+namespace dfamin {
+
+enum class Slowness : std::uint8_t {
+  kNone,
+  kNetwork,    ///< Inferred from round trips and waits, which a busy node also has.
+  kProcessor,  ///< Measured by the node.
+};
+
+/// The state of an epoch during one step of the caller.
+struct EpochSample {
+  double seconds = 0;
+  double waiting_fraction = 0;       ///< Of the time of the median node, in which it waits for others.
+  std::uint64_t commit_count = 0;    ///< Of the epoch so far.
+  std::map<NodeId, Slowness> nodes;  ///< The account of an omitted one stays as it is.
+};
+
+/// For one epoch.
+class SlowNodePolicy {
+ public:
+  /// `exclusion_ages` are the seconds since each earlier exclusion of slow nodes from this job.
+  SlowNodePolicy(double poll_interval_seconds, std::vector<double> exclusion_ages)
+      : poll_interval_seconds_(poll_interval_seconds), exclusion_ages_(std::move(exclusion_ages)) {}
+
+  /// Returns the nodes to exclude now.
+  std::vector<NodeId> select_slow_nodes(const EpochSample& sample);
+
+  /// The time that a recovery would take now. It repeats the work since the last commit, and first rebuilds
+  /// what the engine keeps between commits, which took at most the longest time between two of them.
+  double estimate_recovery_seconds() const;
+
+ private:
+  /// Both grow while the node looks slow, and shrink otherwise.
+  struct Account {
+    double slow_seconds = 0;
+    double delay_seconds = 0;  ///< In which the others waited meanwhile.
+  };
+
+  /// Doubles with each recent exclusion.
+  double compute_delay_limit() const;
+
+  double poll_interval_seconds_;
+  std::vector<double> exclusion_ages_;  ///< At the start of the epoch.
+  std::map<NodeId, Account> accounts_;
+  double epoch_seconds_ = 0;
+  std::uint64_t commit_count_ = 0;
+  // These omit the waits, which a recovery without the slow nodes would not have.
+  double uncommitted_seconds_ = 0;
+  double longest_commit_seconds_ = 0;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,137 @@
+// Runs the policy on simulated jobs, and checks the bounds of journal/slow-nodes.md.
+#include "job/scheduler/slow_node_policy.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <random>
+#include <set>
+
+namespace dfamin {
+namespace {
+
+constexpr NodeId kNodeCount = 200;
+constexpr double kStepSeconds = 0.1;
+constexpr double kPollSeconds = 2;
+constexpr double kSlowSpeed = 1.0 / 3;
+
+struct SimulatedJob {
+  double work_seconds = 50;     ///< Without a slow node.
+  double commit_seconds = 1;    ///< Of work.
+  double recovery_seconds = 4;  ///< Beyond the uncommitted work.
+};
+
+struct Outcome {
+  double seconds = 0;
+  std::vector<double> exclusion_times;
+};
+
+/// Returns the slow nodes at a time. Its second argument has the excluded ones.
+using History = std::function<std::set<NodeId>(double, const std::set<NodeId>&)>;
+
+/// A job advances at the speed of its slowest node.
+Outcome simulate_job(const SimulatedJob& job, const History& list_slow_nodes) {
+  Outcome outcome;
+  std::set<NodeId> excluded_nodes;
+  SlowNodePolicy policy(kPollSeconds, {});
+  EpochSample sample{kStepSeconds};
+  for (double work = 0, committed_work = 0; work < job.work_seconds; outcome.seconds += kStepSeconds) {
+    sample.waiting_fraction = 0;
+    for (auto& [node_id, slowness] : sample.nodes) slowness = Slowness::kNone;
+    for (const NodeId node_id : list_slow_nodes(outcome.seconds, excluded_nodes)) {
+      if (excluded_nodes.contains(node_id)) continue;
+      sample.nodes[node_id] = Slowness::kProcessor;
+      sample.waiting_fraction = 1 - kSlowSpeed;
+    }
+    work += kStepSeconds * (1 - sample.waiting_fraction);
+    if (work >= committed_work + job.commit_seconds) {
+      committed_work = work;
+      ++sample.commit_count;
+    }
+    const std::vector<NodeId> node_ids = policy.select_slow_nodes(sample);
+    if (node_ids.empty()) continue;
+    excluded_nodes.insert(node_ids.begin(), node_ids.end());
+    outcome.exclusion_times.push_back(outcome.seconds);
+    outcome.seconds += job.recovery_seconds;
+    work = committed_work;
+    std::vector<double> ages = outcome.exclusion_times;
+    for (double& age : ages) age = outcome.seconds - age;
+    policy = {kPollSeconds, ages};
+    sample = {kStepSeconds};
+  }
+  return outcome;
+}
+
+TEST(SlowNodePolicyTest, NodeThatSlowsDownAtAnyTimeCostsAtMostTenSeconds) {
+  const SimulatedJob job;
+  for (int start_time = 0; start_time < job.work_seconds; ++start_time) {
+    const Outcome outcome = simulate_job(job, [&](double time, const std::set<NodeId>&) {
+      return time < start_time ? std::set<NodeId>{} : std::set<NodeId>{7};
+    });
+    EXPECT_LE(outcome.seconds, job.work_seconds + 10) << start_time;
+  }
+}
+
+TEST(SlowNodePolicyTest, NodesOfOneMachineNeedOneRecovery) {
+  const Outcome outcome = simulate_job({}, [](double time, const std::set<NodeId>&) {
+    return time < kPollSeconds ? std::set<NodeId>{4, 5} : std::set<NodeId>{4, 5, 6, 7};
+  });
+  EXPECT_EQ(outcome.exclusion_times.size(), 1);
+}
+
+TEST(SlowNodePolicyTest, BurstsOfSlownessExcludeNoNode) {
+  const Outcome outcome = simulate_job({.work_seconds = 1000}, [](double time, const std::set<NodeId>&) {
+    return std::fmod(time, 7) < 3 ? std::set<NodeId>{7} : std::set<NodeId>{};
+  });
+  EXPECT_THAT(outcome.exclusion_times, testing::IsEmpty());
+}
+
+TEST(SlowNodePolicyTest, CostlyRecoveryWaitsForALongerDelay) {
+  const SimulatedJob job{.work_seconds = 400, .commit_seconds = 60, .recovery_seconds = 60};
+  const auto simulate_slowness = [&](double seconds) {
+    return simulate_job(job, [=](double time, const std::set<NodeId>&) {
+      return time > 100 && time < 100 + seconds ? std::set<NodeId>{7} : std::set<NodeId>{};
+    });
+  };
+  EXPECT_EQ(simulate_slowness(45).exclusion_times.size(), 0);
+  EXPECT_EQ(simulate_slowness(1000).exclusion_times.size(), 1);
+}
+
+/// As when nodes share cores: each exclusion makes another node the slow one, and so gains nothing.
+TEST(SlowNodePolicyTest, FutileExclusionsBecomeRare) {
+  for (const double work_seconds : {20.0, 200.0, 2000.0}) {
+    const SimulatedJob job{.work_seconds = work_seconds};
+    const Outcome outcome = simulate_job(job, [](double /*time*/, const std::set<NodeId>& excluded_nodes) {
+      return std::set{static_cast<NodeId>(excluded_nodes.size() % kNodeCount)};
+    });
+    const double loss = outcome.seconds - work_seconds / kSlowSpeed;
+    EXPECT_LE(loss, 4 * (job.recovery_seconds + job.commit_seconds) + outcome.seconds / 8) << work_seconds;
+  }
+}
+
+TEST(SlowNodePolicyTest, RandomHistoriesHaveFewExclusionsInAnyInterval) {
+  // No estimate of a recovery is below 3 s, so an exclusion is recent for 64 times that.
+  constexpr double kIntervalSeconds = 192;
+  std::size_t total_count = 0;
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    std::mt19937 random(seed);
+    const double mean_duration = 2 << (seed % 6);
+    std::set<NodeId> slow_nodes;
+    const Outcome outcome =
+        simulate_job({.work_seconds = 300, .commit_seconds = 0.2 + seed % 5},
+                     [&](double /*time*/, const std::set<NodeId>& excluded_nodes) {
+                       if (std::bernoulli_distribution(kStepSeconds / mean_duration)(random) ||
+                           std::ranges::includes(excluded_nodes, slow_nodes))
+                         slow_nodes = {static_cast<NodeId>(random() % kNodeCount)};
+                       return slow_nodes;
+                     });
+    const std::vector<double>& times = outcome.exclusion_times;
+    for (std::size_t index = 8; index < times.size(); ++index)
+      EXPECT_GT(times[index] - times[index - 8], kIntervalSeconds) << seed;
+    total_count += times.size();
+  }
+  EXPECT_GT(total_count, 200);
+}
+
+}  // namespace
+}  // namespace dfamin
