@@ -14,7 +14,6 @@ namespace {
 namespace asio = boost::asio;
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-using testing::ThrowsMessage;
 
 class EtcdClientTest : public ClusterTest {
  protected:
