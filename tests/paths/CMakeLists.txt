@@ -1,4 +1,4 @@
-set(sources follow_paths_test.cpp path_hash_test.cpp)
+set(sources follow_paths_test.cpp path_hash_test.cpp rule_schedule_test.cpp)
 dfamin_add_test(paths SOURCES ${sources} LIBRARIES dfamin_generate dfamin_refine)
 dfamin_add_test(id64_paths SOURCES ${sources} LIBRARIES dfamin_generate dfamin_refine)
 target_compile_definitions(id64_paths_test PRIVATE DFAMIN_ID_BITS=64)

@@ -5,22 +5,34 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Calls `visit(index, target)` for each state without kIsAlone.
-void PathHash::for_each_active_target(const PathLane& lane, auto visit) const {
+void PathHash::for_each_active_target(std::size_t lane, auto visit) const {
   for (const Chunk& chunk : shard_.chunks) {
     const std::span flags(&states_.flags[chunk.first_index], chunk.state_count);
     if (std::ranges::all_of(flags, [](std::uint8_t flag_set) { return (flag_set & kIsAlone) != 0; }))
       continue;
-    const std::span<const Slot> targets = graph_.find_targets(chunk, lane.symbol);
+    const std::span<const Slot> targets = find_targets(chunk, lane);
     for (RowOffset row = 0; row < flags.size(); ++row) {
       if ((flags[row] & kIsAlone) == 0) visit(chunk.first_index.add_offset(row), targets[row]);
     }
   }
 }
 
+/// Requires a chunk with a state without kIsAlone.
+std::span<const Slot> PathHash::find_targets(const Chunk& chunk, std::size_t lane) const {
+  if (lane != 0 || first_targets_.empty()) return graph_.find_targets(chunk, lanes_[lane].symbol);
+  return std::span(first_targets_).subspan(chunk.first_index, chunk.state_count);
+}
+
 PathHash::PathHash(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
                    std::vector<PathLane> lanes)
     : shard_(shard), graph_(graph), states_(states), lanes_(std::move(lanes)) {
-  for (const PathLane& lane : lanes_) {
+  constexpr std::uint64_t kAmpleBytesPerState = 96;
+  if (shard.memory.get_spare_bytes(kAmpleBytesPerState * shard.local_state_count) > 0) {
+    Buffer<Slot> targets(shard.local_state_count);
+    for_each_active_target(0, [&](LocalIndex index, Slot target) { targets[index] = target; });
+    first_targets_ = std::move(targets);
+  }
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
     Bitmap is_target(graph.get_slot_count());
     // Most targets are marked already, and a store would delay the next load of its word.
     for_each_active_target(lane, [&](LocalIndex, Slot target) {
@@ -82,7 +94,7 @@ Buffer<HashLink> PathHash::make_links(TargetNodes& nodes) const {
           lane, chunk.first_index, chunk.first_index + chunk.state_count, [&](LocalIndex index) {
             const StateId addend = states_.child_indexes[index];
             if (states_.is_alone(index)) return links.push_back(HashLink::make_final(addend));
-            if (targets.empty()) targets = graph_.find_targets(chunk, lanes_[lane].symbol);
+            if (targets.empty()) targets = find_targets(chunk, lane);
             const std::size_t request = lane_requests_[lane].get_request(targets[index - chunk.first_index]);
             links.push_back(HashLink::make_step(addend, requested_nodes[request]));
           });
@@ -125,9 +137,8 @@ Buffer<std::uint64_t> PathHash::compute_terms(const PathLimits& limits, ValueVis
     // A bijection for each lane, which keeps 0.
     const std::uint64_t key = mix_bits(lane);
     for (std::uint64_t& value : lane_values) value = mix_bits(key + value) - mix_bits(key);
-    for_each_active_target(lanes_[lane], [&](LocalIndex index, Slot target) {
-      terms[index] += values[requests.get_request(target)];
-    });
+    for_each_active_target(
+        lane, [&](LocalIndex index, Slot target) { terms[index] += values[requests.get_request(target)]; });
   }
   return terms;
 }

@@ -39,7 +39,8 @@ class PathHash {
     RankedBitmap slots;
   };
 
-  void for_each_active_target(const PathLane& lane, auto visit) const;
+  std::span<const Slot> find_targets(const Chunk& chunk, std::size_t lane) const;
+  void for_each_active_target(std::size_t lane, auto visit) const;
   std::size_t count_requests() const;
   bool has_too_many_nodes() const;
   TargetRequests request_targets() const;
@@ -51,6 +52,7 @@ class PathHash {
   const SweepStates& states_;
   std::vector<PathLane> lanes_;
   std::vector<LaneRequests> lane_requests_;
+  Buffer<Slot> first_targets_;  ///< Those of lane 0, which three passes read. Empty if memory is short.
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

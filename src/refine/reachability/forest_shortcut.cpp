@@ -74,13 +74,15 @@ constexpr std::uint32_t kVisitedInDegree = 33;
 ParentGraph build_parent_graph(const RefineContext& context, const ForwardEdges& edges,
                                bool has_hot_targets) {
   if (!has_hot_targets)
-    return {select_random_parents(context, edges), Buffer<std::uint32_t>(context.shard.local_state_count, 0)};
+    return {select_random_parents(context, edges), Buffer<std::uint8_t>(context.shard.local_state_count, 0)};
   Buffer<std::uint32_t> in_degrees = sample_in_degrees(context, edges);
   // Smaller differences are mostly noise, and ties save offers.
   Buffer<SearchDepth> keys(in_degrees.size());
   std::ranges::transform(in_degrees, keys.begin(),
                          [](std::uint32_t in_degree) { return std::countl_zero(in_degree / 2); });
-  return {select_parents(context, edges, keys), std::move(in_degrees)};
+  Buffer<std::uint8_t> degree_widths(in_degrees.size());
+  std::ranges::transform(std::exchange(in_degrees, {}), degree_widths.begin(), get_bit_width);
+  return {select_parents(context, edges, keys), std::move(degree_widths)};
 }
 
 ForestShortcut::ForestShortcut(const RefineContext& context, DepthSearch& search, const ParentGraph& graph)
@@ -90,7 +92,7 @@ ForestShortcut::ForestShortcut(const RefineContext& context, DepthSearch& search
     const StateId state = context.shard.get_state(index);
     links[index] = search.is_visited(index)
                        ? RootLink{kNoState, 0, state, kVisitedInDegree, 0}
-                       : RootLink{graph.parents[index], 1, state, get_bit_width(graph.in_degrees[index]), 0};
+                       : RootLink{graph.parents[index], 1, state, graph.degree_widths[index], 0};
   }
   follow_paths(context, links);
 

@@ -8,7 +8,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 /// Both arrays are by LocalIndex.
 struct ParentGraph {
   Buffer<StateId> parents;
-  Buffer<std::uint32_t> in_degrees;  ///< Within a sample of the rows.
+  Buffer<std::uint8_t> degree_widths;  ///< The bit widths of the in-degrees within a sample of the rows.
 };
 
 /// Collective. The parent of a state is its predecessor of greatest in-degree. In an automaton compiled from
