@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "refine/split/sections.h"
+#include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -113,13 +114,14 @@ void BlockDirectory::look_up_blocks(const BlockOwners& owners, RecordRouter& rou
   Outbox<StateId> output_states(readers.size());
   for (Rank rank = 0; rank < readers.size(); ++rank) read_section(readers[rank], output_states[rank]);
   Buffer<std::size_t> read_counts(readers.size(), 0);
-  StateId output_state = 0;
-  for (BlockId block = kNoBlock; const BlockKey key : select_keys(keys_.requests, owners.get_blocks())) {
-    if (std::exchange(block, key.get_high()) != key.get_high()) {
-      const Rank owner = owners.locate_block(block).rank;
-      output_state = output_states[owner][read_counts[owner]++];
-    }
-    results[key.get_low()] = output_state;
+  const std::span<const BlockKey> keys = select_keys(keys_.requests, owners.get_blocks());
+  BlockId previous = kNoBlock;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    __builtin_prefetch(&results[keys[std::min(index + kPrefetchDistance, keys.size() - 1)].get_low()], 1);
+    const BlockId block = keys[index].get_high();
+    const Rank owner = owners.locate_block(block).rank;
+    read_counts[owner] += static_cast<std::size_t>(std::exchange(previous, block) != block);
+    results[keys[index].get_low()] = output_states[owner][read_counts[owner] - 1];
   }
   output_states.clear();
   router.receive_records(std::move(readers));

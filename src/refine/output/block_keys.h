@@ -16,10 +16,19 @@ inline std::span<const BlockKey> select_keys(std::span<const BlockKey> keys, Blo
   return {find_block(blocks.first), find_block(blocks.end)};
 }
 
-/// Calls `visit(key)` for the first of the ascending `keys` with each block.
+/// Calls `visit(key)` for the first of the ascending `keys` with each block. Repetitions cause no
+/// mispredicted branches.
 void for_each_block(std::span<const BlockKey> keys, auto visit) {
-  for (BlockId previous = kNoBlock; const BlockKey key : keys) {
-    if (std::exchange(previous, key.get_high()) != key.get_high()) visit(key);
+  std::array<BlockKey, 256> first_keys;
+  for (BlockId previous = kNoBlock; !keys.empty();) {
+    const std::span<const BlockKey> batch = keys.first(std::min(keys.size(), first_keys.size()));
+    BlockKey* end = first_keys.data();
+    for (const BlockKey key : batch) {
+      *end = key;
+      end += static_cast<std::size_t>(std::exchange(previous, key.get_high()) != key.get_high());
+    }
+    std::for_each(first_keys.data(), end, std::ref(visit));
+    keys = keys.subspan(batch.size());
   }
 }
 

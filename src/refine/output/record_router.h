@@ -34,8 +34,6 @@ class RecordRouter {
   Bytes take_piece(std::size_t chunk_index) { return std::move(pieces_[chunk_index]); }
 
  private:
-  void append_to_pieces(RecordColumn column, std::span<const KeyedValue> values);
-
   const Shard& shard_;
   BlockRecords records_;
   std::uint32_t last_round_;

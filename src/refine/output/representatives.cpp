@@ -45,7 +45,8 @@ void mark_representatives(const Shard& shard, const ChunkTable& chunk_table, con
   Buffer<std::size_t> read_counts(shard.rank_count, 0);
   for_each_block(members, [&](BlockKey key) {
     const Rank owner = owners.locate_block(key.get_high()).rank;
-    if (decisions[owner][read_counts[owner]++] != 0) is_representative.set_bit(key.get_low());
+    is_representative.get_word(key.get_low() / Bitmap::kWordBits) |=
+        std::uint64_t{decisions[owner][read_counts[owner]++]} << key.get_low() % Bitmap::kWordBits;
   });
 }
 

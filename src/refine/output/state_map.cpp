@@ -33,17 +33,18 @@ std::vector<BlockOwners> plan_slices(const RefineContext& context) {
 Bitmap find_representatives(const Shard& shard, const ChunkTable& chunk_table,
                             std::span<const BlockOwners> slices, const Partition& partition) {
   Bitmap is_representative(partition.size());
-  Buffer<BlockKey> members;
-  members.reserve(partition.size());
+  Buffer<BlockKey> members(partition.size());
+  BlockKey* end = members.data();
   for (LocalIndex index{}; index < partition.size(); ++index) {
     const StateBlock member = partition[index];
-    if (member.block == kNoBlock) continue;
-    if (can_split(member.size_class)) {
-      members.push_back({member.block, index});
-    } else {
-      is_representative.set_bit(index);
-    }
+    const auto is_reachable = static_cast<std::uint64_t>(member.block != kNoBlock);
+    const auto is_shared = is_reachable & static_cast<std::uint64_t>(can_split(member.size_class));
+    *end = {member.block, index};
+    end += is_shared;
+    is_representative.get_word(index / Bitmap::kWordBits) |= (is_reachable - is_shared)
+                                                             << index % Bitmap::kWordBits;
   }
+  members.resize(end - members.data());
   sort_keys(members);
   for (const BlockOwners& owners : slices)
     mark_representatives(shard, chunk_table, owners, select_keys(members, owners.get_blocks()),
@@ -62,26 +63,39 @@ DirectoryKeys make_directory_keys(const RefineContext& context, Partition partit
   DirectoryKeys keys{.is_published = Bitmap(partition.size())};
   const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
   if (start.rank == shard.rank) keys.start_block = partition[start.index].block;
-  // Only the pages that are written take memory.
-  keys.representatives.reserve(partition.size());
-  keys.requests.reserve(partition.size());
-  birth_rounds.reserve(partition.size());
+  std::size_t representative_count = 0;
+  for (std::size_t word = 0; word * Bitmap::kWordBits < partition.size(); ++word)
+    representative_count += std::popcount(is_representative.get_word(word));
+  birth_rounds.reserve(representative_count);
+  keys.representatives.resize(representative_count);
+  BlockKey* end = keys.representatives.data();
   for (const Chunk& chunk : shard.chunks) {
     LocalIndex packed_index = chunk.first_index;
-    for (LocalIndex index = chunk.first_index; index < chunk.first_index + chunk.state_count; ++index) {
-      const StateBlock member = partition[index];
-      const BlockId needed_block = is_representative.test_bit(index) ? member.parent_block : member.block;
-      if (needed_block != kNoBlock) keys.requests.push_back({needed_block, index});
-      if (!is_representative.test_bit(index)) continue;
-      // A leaf has no other member and no child, and its own rank has added its records.
-      const bool is_published =
-          member.size_class != SizeClass::kLeaf || has_foreign_records || member.block == keys.start_block;
-      if (is_published) keys.is_published.set_bit(packed_index);
-      if (is_published || has_records) keys.representatives.push_back({member.block, packed_index});
-      birth_rounds.push_back(round_index.find_round(member.block));
-      ++packed_index;
-    }
+    is_representative.for_each_set_bit(
+        chunk.first_index, chunk.first_index + chunk.state_count, [&](std::size_t index) {
+          const StateBlock member = partition[LocalIndex(index)];
+          // A leaf has no other member and no child, and its own rank has added its records.
+          const auto is_published =
+              static_cast<std::uint64_t>(member.size_class != SizeClass::kLeaf) |
+              static_cast<std::uint64_t>(has_foreign_records || member.block == keys.start_block);
+          keys.is_published.get_word(packed_index / Bitmap::kWordBits) |= is_published
+                                                                          << packed_index % Bitmap::kWordBits;
+          *end = {member.block, packed_index};
+          end += has_records ? 1 : is_published;
+          birth_rounds.push_back(round_index.find_round(member.block));
+          ++packed_index;
+        });
     keys.representative_counts.push_back(packed_index - chunk.first_index);
+  }
+  keys.representatives.resize(end - keys.representatives.data());
+
+  // Requests for kNoBlock lie outside all slices.
+  keys.requests.resize(partition.size());
+  for (LocalIndex index{}; index < partition.size(); ++index) {
+    const StateBlock member = partition[index];
+    keys.requests[index] = {
+        BlockId(select_value<StateId>(is_representative.test_bit(index), member.parent_block, member.block)),
+        index};
   }
   partition = {};
   sort_keys(keys.representatives);
