@@ -125,7 +125,8 @@ Partition make_partition(const History& history, const Shard& shard) {
   return partition;
 }
 
-Bytes record_round(const History& history, const RefineContext& context, CertificateRecorder& recorder) {
+void record_round(const History& history, const RefineContext& context, CertificateRecorder& recorder,
+                  BlockRecords::RunVisitor log_run) {
   const Shard& shard = context.shard;
   const std::uint32_t round = context.checkpoint.progress.round;
   recorder.start_round(get_rule(round).rule, get_rule(round).lanes);
@@ -137,8 +138,8 @@ Bytes record_round(const History& history, const RefineContext& context, Certifi
                     recorder.add_record(record.kind, block, record.value);
                   });
   }
-  return recorder.finish_round(
-      [&](LocalIndex index) { return history.round_blocks[round][shard.get_state(index)]; });
+  recorder.finish_round([&](LocalIndex index) { return history.round_blocks[round][shard.get_state(index)]; },
+                        log_run);
 }
 
 /// Runs the rounds of a History in epochs, each on random ranks.
@@ -170,9 +171,10 @@ class RecordedJob final : ProgressSink {
       for (std::size_t index = shard.rank; index < resumed_log.size(); index += shard.rank_count)
         recorder.restore_records(resumed_log[index]);
       for (; checkpoint.progress.round < end_round; ++checkpoint.progress.round) {
-        Bytes logged = record_round(history_, context, recorder);
-        const std::scoped_lock lock(log_mutex_);
-        log_.push_back(std::move(logged));
+        record_round(history_, context, recorder, [&](ByteSpan run) {
+          const std::scoped_lock lock(log_mutex_);
+          log_.emplace_back(run);
+        });
       }
       if (end_round == history_.round_blocks.size())
         StateMap(context, make_partition(history_, shard), recorder.take_records()).commit_writes(context);

@@ -8,40 +8,53 @@ namespace {
 /// The records are read only once, so they get this fraction of the memory.
 constexpr std::uint64_t kMemoryDivisor = 64;
 
+/// An encoded run starts with its first block, and the offset of its last.
+BlockRange read_block_range(ByteReader& reader) {
+  const StateId first_block = to_id(read_varint(reader));
+  return {first_block, to_id(first_block + read_varint(reader) + 1)};
+}
+
 }  // namespace
 
 BlockRecords::BlockRecords(const RankMemory& memory)
     : free_bytes_(memory.budget_bytes / kMemoryDivisor),
       scratch_writer_(memory.scratch_space, "certificate") {}
 
-void BlockRecords::encode_run(Bytes& output, RecordColumn column, StateId first_block,
-                              std::span<const KeyedValue> values) {
-  append_varint(output, first_block);
-  append_varint(output, values.back().key);
-  append_run(output, column, values);
+void BlockRecords::keep_run(ByteSpan encoded) {
+  ByteReader reader(encoded);
+  Run run{read_block_range(reader)};
+  if (encoded.size() > free_bytes_) run.spilled = scratch_writer_.append_record(encoded);
+  if (!run.spilled) {
+    run.encoded = Bytes(encoded);
+    free_bytes_ -= std::min<std::uint64_t>(free_bytes_, encoded.size());
+  }
+  runs_.push_back(std::move(run));
 }
 
-void BlockRecords::add_runs(ByteSpan encoded) {
-  for (ByteReader reader(encoded); !reader.get_remaining().empty();) {
-    const StateId first_block = to_id(read_varint(reader));
-    Run run{{first_block, to_id(first_block + read_varint(reader) + 1)}};
-    const std::byte* begin = reader.get_remaining().data();
-    read_run(reader);
-    const ByteSpan bytes(begin, reader.get_remaining().data());
-    if (bytes.size() > free_bytes_) run.spilled = scratch_writer_.append_record(bytes);
-    if (!run.spilled) {
-      run.encoded = Bytes(bytes);
-      free_bytes_ -= std::min<std::uint64_t>(free_bytes_, bytes.size());
-    }
-    runs_.push_back(std::move(run));
-  }
+void BlockRecords::add_run(RecordColumn column, StateId first_block, std::span<const KeyedValue> values) {
+  Bytes encoded;
+  append_varint(encoded, first_block);
+  append_varint(encoded, values.back().key);
+  append_run(encoded, column, values);
+  keep_run(encoded);
+}
+
+void BlockRecords::export_new_runs(RunVisitor visit) {
+  for (Bytes storage; exported_count_ < runs_.size(); ++exported_count_)
+    visit(runs_[exported_count_].read_bytes(storage));
+}
+
+void BlockRecords::import_run(ByteSpan encoded) {
+  keep_run(encoded);
+  ++exported_count_;
 }
 
 void BlockRecords::drain_records(BlockRange blocks, std::uint32_t last_round, Visitor visit) {
   for (const Run& run : runs_) {
     if (run.blocks.first >= blocks.end) continue;
-    const Bytes read_bytes = run.spilled ? run.spilled->read_bytes() : Bytes();
-    ByteReader reader(run.spilled ? read_bytes : run.encoded);
+    Bytes storage;
+    ByteReader reader(run.read_bytes(storage));
+    read_block_range(reader);
     const RecordRun records = read_run(reader);
     if (records.column.round > last_round) continue;
     const Buffer<KeyedValue> values = records.decode_values();

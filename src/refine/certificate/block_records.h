@@ -24,14 +24,18 @@ class BlockRecords {
   using Visitor =
       absl::FunctionRef<void(RecordColumn column, StateId first_block, std::span<const KeyedValue> values)>;
 
+  using RunVisitor = absl::FunctionRef<void(ByteSpan encoded)>;
+
   explicit BlockRecords(const RankMemory& memory = {});
 
-  /// Appends to `output` a form of `values` that add_runs accepts. They are as in Visitor, and not empty.
-  static void encode_run(Bytes& output, RecordColumn column, StateId first_block,
-                         std::span<const KeyedValue> values);
+  /// The arguments are as in Visitor, and `values` is not empty.
+  void add_run(RecordColumn column, StateId first_block, std::span<const KeyedValue> values);
 
-  /// `encoded` is a concatenation of results of encode_run. Throws CorruptDataError.
-  void add_runs(ByteSpan encoded);
+  /// Passes each run that add_run has added since the last call to `visit`. Throws ScratchError.
+  void export_new_runs(RunVisitor visit);
+
+  /// Adds a run that export_new_runs has passed on, before any add_run. Throws CorruptDataError.
+  void import_run(ByteSpan encoded);
 
   /// Visits the records of `blocks` in the rounds up to `last_round`. It frees the runs that have no higher
   /// block, so the ranges must ascend between calls. Throws CorruptDataError or ScratchError.
@@ -42,12 +46,18 @@ class BlockRecords {
 
  private:
   struct Run {
+    /// The result may be in `storage`.
+    ByteSpan read_bytes(Bytes& storage) const { return spilled ? storage = spilled->read_bytes() : encoded; }
+
     BlockRange blocks;
     Bytes encoded;  ///< Empty if it is spilled.
     std::optional<ScratchRecord> spilled;
   };
 
+  void keep_run(ByteSpan encoded);
+
   std::vector<Run> runs_;
+  std::size_t exported_count_ = 0;
   std::uint64_t free_bytes_;
   ScratchWriter scratch_writer_;
 };

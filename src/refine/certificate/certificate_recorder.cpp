@@ -31,7 +31,7 @@ void CertificateRecorder::encode_column(RecordColumn column, PendingColumn pendi
       if (run.size() == kMaxRunLength) break;
       run.push_back({offset, pending.values[key->get_low()]});
     }
-    BlockRecords::encode_run(encoded_runs_, column, first_block, run);
+    records_.add_run(column, first_block, run);
   }
 }
 
@@ -44,8 +44,8 @@ void CertificateRecorder::encode_columns() {
   pending_count_ = 0;
 }
 
-Bytes CertificateRecorder::finish_round(GetBlock get_block) {
-  if (!rule_) return {};
+void CertificateRecorder::finish_round(GetBlock get_block, BlockRecords::RunVisitor log_run) {
+  if (!rule_) return;
   const auto add_values = [&](std::uint16_t lane, const Buffer<KeyedValue>& values) {
     for (const auto [index, value] : values) {
       if (const BlockId block = get_block(LocalIndex(index)); block != kNoBlock)
@@ -63,8 +63,7 @@ Bytes CertificateRecorder::finish_round(GetBlock get_block) {
   encode_columns();
   context_.checkpoint.quotient.rules.push_back(std::move(*rule_));
   rule_.reset();
-  records_.add_runs(encoded_runs_);
-  return std::exchange(encoded_runs_, {});
+  records_.export_new_runs(log_run);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -44,11 +44,12 @@ class CertificateRecorder {
   }
 
   /// All ranks call it after the split of a round. If start_round has started that, it appends the rule to
-  /// the checkpoint. Returns the bytes that the log must commit with the round, which may be none.
-  Bytes finish_round(GetBlock get_block);
+  /// the checkpoint, and calls `log_run` with each run that the log must commit with the round. A run has
+  /// under 1 MiB.
+  void finish_round(GetBlock get_block, BlockRecords::RunVisitor log_run);
 
-  /// Adopts results of finish_round, of any ranks of an earlier epoch. Throws CorruptDataError.
-  void restore_records(ByteSpan logged) { records_.add_runs(logged); }
+  /// Adopts a run that any rank has logged in an earlier epoch. Throws CorruptDataError.
+  void restore_records(ByteSpan run) { records_.import_run(run); }
 
   /// Returns the records of all finished rounds.
   BlockRecords take_records() { return std::move(records_); }
@@ -77,7 +78,6 @@ class CertificateRecorder {
   std::size_t pending_count_ = 0;
   std::vector<Buffer<KeyedValue>> staged_values_;  ///< By lane. The keys are local indexes.
   std::vector<Bytes> staged_runs_;
-  Bytes encoded_runs_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -97,7 +97,7 @@ void RoundLog::append_updates(std::span<const MemberUpdate> updates) {
 }
 
 void RoundLog::append_records(ByteSpan records) {
-  if (records.empty() || !context_.shard.profile.is_resumable) return;
+  if (!context_.shard.profile.is_resumable) return;
   sections_.push_back(static_cast<std::byte>(SectionKind::kRecords));
   append_sized_bytes(sections_, records);
   write_full_segment();

@@ -27,7 +27,7 @@ class RoundLog {
     if (context_.shard.rank == mix_bits(cut_count_) % context_.shard.rank_count) append_updates(updates);
   }
 
-  /// For the result of CertificateRecorder::finish_round.
+  /// For a run of CertificateRecorder::finish_round.
   void append_records(ByteSpan records);
 
   /// Returns what the next exchange should carry.

@@ -22,7 +22,7 @@ struct RoundSequence {
 
   /// Logs the certificate records of the current round. Call it on all ranks after the split.
   void finish_records(CertificateRecorder::GetBlock get_block) {
-    log.append_records(recorder.finish_round(get_block));
+    recorder.finish_round(get_block, [&](ByteSpan run) { log.append_records(run); });
   }
 
   /// Call it on all ranks when `log` has the updates of the current round, and the checkpoint has all else
