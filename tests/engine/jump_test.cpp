@@ -21,12 +21,6 @@ constexpr std::uint64_t kMaxOperationCount = 3000;
 /// Scales the schedule down to small inputs.
 constexpr RefineOptions kEagerOptions{.rounds_per_jump = 64};
 
-Automaton allocate_rows(StateId state_count, std::uint32_t symbol_count) {
-  return {{state_count, symbol_count, 0},
-          {symbol_count, Buffer<Label>(state_count, 0),
-           Buffer<StateId>(std::size_t{state_count} * symbol_count)}};
-}
-
 Automaton shuffle_states(const Automaton& input, RandomEngine& random) {
   std::vector<StateId> numbers(input.shape.state_count);
   std::iota(numbers.begin(), numbers.end(), 0);

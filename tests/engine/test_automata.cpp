@@ -39,6 +39,12 @@ Automaton copy_and_scramble(RandomEngine& random, const Automaton& base) {
 
 }  // namespace
 
+Automaton allocate_rows(StateId state_count, std::uint32_t symbol_count) {
+  return {{state_count, symbol_count, 0},
+          {symbol_count, Buffer<Label>(state_count, 0),
+           Buffer<StateId>(std::size_t{state_count} * symbol_count)}};
+}
+
 Automaton parse_automaton(std::string_view text) {
   Automaton automaton;
   std::istringstream stream{std::string(text)};

@@ -10,6 +10,9 @@ namespace dfamin {
 
 using RandomEngine = std::mt19937_64;
 
+/// The labels are 0, and the targets are uninitialized.
+Automaton allocate_rows(StateId state_count, std::uint32_t symbol_count);
+
 /// Parses rows of the form "label: target target / label: ...". The start state is 0.
 Automaton parse_automaton(std::string_view text);
 
