@@ -15,12 +15,12 @@ std::size_t match_prefix(std::span<const std::uint32_t> text, std::span<const st
 /// Counts the occurrences of a word up to a threshold, and one symbol cyclically. Each state has up to three
 /// equivalent copies, among which the transitions choose at random.
 Automaton make_word_counter(RandomEngine& random) {
-  const std::uint32_t symbol_count = 3 + random() % 4;
-  std::vector<std::uint32_t> word(2 + random() % 4);
+  const std::uint32_t symbol_count = 6 + random() % 4;
+  std::vector<std::uint32_t> word(4 + random() % 4);
   for (std::uint32_t& symbol : word) symbol = random() % symbol_count;
   const std::uint32_t counted_symbol = random() % symbol_count;
-  const StateId threshold = 20 + random() % 30;
-  const StateId period = random() % 2 == 0 ? 1 : 2 + random() % 8;
+  const StateId threshold = 40 + random() % 40;
+  const StateId period = random() % 4 != 0 ? 1 : 2 + random() % 4;
   const StateId copy_count = 1 + random() % 3;
   const StateId length = word.size();
   Automaton input = allocate_rows((threshold + 1) * length * period * copy_count, symbol_count);
@@ -50,7 +50,8 @@ TEST(RecordedRounds, CertifyWordsAcrossCrashesOnAnyRanks) {
   std::uint64_t restored_word_count = 0;
   for_each_seed(kWordCaseCount, [&](RandomEngine& random) {
     const Automaton input = make_word_counter(random);
-    const RefineOptions options{.min_swept_state_count = 0};
+    RefineOptions options{.min_swept_state_count = 0};
+    options.regions.max_predecessor_count = 1 + random() % 4;  // Larger regions would resolve the counter.
     SimulatedJob undisturbed(input, 1, random());
     undisturbed.run_epoch(options);
     const Checkpoint& expected = undisturbed.get_checkpoint();
