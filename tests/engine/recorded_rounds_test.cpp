@@ -12,16 +12,16 @@ std::size_t match_prefix(std::span<const std::uint32_t> text, std::span<const st
   return length;
 }
 
-/// Counts the occurrences of a word up to a threshold, and one symbol cyclically. Each state has up to three
-/// equivalent copies, among which the transitions choose at random.
+/// Counts the occurrences of a word up to a threshold, and one symbol cyclically. Each state has two
+/// equivalent copies for each last symbol, so a lane of a path hash reads few of the states.
 Automaton make_word_counter(RandomEngine& random) {
-  const std::uint32_t symbol_count = 6 + random() % 4;
-  std::vector<std::uint32_t> word(4 + random() % 4);
+  const std::uint32_t symbol_count = 4 + random() % 3;
+  std::vector<std::uint32_t> word(2 + random() % 4);
   for (std::uint32_t& symbol : word) symbol = random() % symbol_count;
   const std::uint32_t counted_symbol = random() % symbol_count;
-  const StateId threshold = 40 + random() % 40;
+  const StateId threshold = 20 + random() % 20;
   const StateId period = random() % 4 != 0 ? 1 : 2 + random() % 4;
-  const StateId copy_count = 1 + random() % 3;
+  const StateId copy_count = 2 * symbol_count;
   const StateId length = word.size();
   Automaton input = allocate_rows((threshold + 1) * length * period * copy_count, symbol_count);
   for (StateId state = 0; state < input.shape.state_count; ++state) {
@@ -36,7 +36,7 @@ Automaton make_word_counter(RandomEngine& random) {
           std::min<StateId>(count * length + match_prefix(text, word), threshold * length);
       const StateId next_phase = (phase + (symbol == counted_symbol ? 1 : 0)) % period;
       input.rows.get_row(state)[symbol] =
-          (position * period + next_phase) * copy_count + random() % copy_count;
+          (position * period + next_phase) * copy_count + 2 * symbol + random() % 2;
     }
   }
   return input;
