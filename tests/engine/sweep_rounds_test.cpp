@@ -1,4 +1,6 @@
 // Differential tests of sweep rounds, with limits so low that small automata reach every path.
+#include <gmock/gmock.h>
+
 #include <set>
 
 #include "generate/generator.h"
@@ -81,6 +83,36 @@ TEST(SweepRounds, NeverTakeMoreRoundsThanMoore) {
   });
   EXPECT_GT(shortened_count, kCaseCount / 20);
   EXPECT_GT(closure_count, kCaseCount / 2);
+}
+
+// A hot and a cold chain spell one word, with a label for each position. Only the hot one leads to a last
+// label, so the rounds touch only its states, and the cold ones retain their numbers.
+TEST(SweepRounds, ContinueOnTheColdSideOfASplit) {
+  constexpr StateId kLength = 50;
+  constexpr std::uint32_t kWordSymbolCount = 10;
+  RandomEngine random(1);
+  Automaton input{.shape = {2 * kLength + 3, kWordSymbolCount + 1, 0}};
+  input.rows.resize_rows(input.shape.state_count, input.shape.symbol_count);
+  std::ranges::fill(input.rows.targets, 0);
+  for (StateId state = 0; state < input.shape.state_count; ++state)
+    input.rows.labels[state] = (state + 1) / 2;
+  input.rows.get_row(0)[0] = 1;
+  input.rows.get_row(0)[1] = 2;
+  const StateId tail = 2 * kLength + 1;  // Two states that their loops make hot.
+  input.rows.labels[tail] = 0;
+  input.rows.get_row(tail)[0] = tail;
+  input.rows.get_row(tail)[1] = input.rows.get_row(tail + 1)[1] = tail + 1;
+  for (StateId hot_state = 1; hot_state < 2 * kLength; hot_state += 2) {
+    const std::size_t symbol = random() % kWordSymbolCount;
+    for (const StateId state : {hot_state, hot_state + 1}) {
+      if (state != 2 * kLength) input.rows.get_row(state)[symbol] = state + 2;
+      if (hot_state > 1) input.rows.get_row(state)[kWordSymbolCount] = hot_state - 2;
+    }
+  }
+  const RefineOptions options{.min_swept_state_count = 0, .regions = {.max_predecessor_count = 1}};
+  const Checkpoint result = check_automaton(input, options, random);
+  EXPECT_GE(minimize_with_moore(input).round_count, kLength);
+  EXPECT_THAT(result.progress.round, testing::AllOf(testing::Gt(7U), testing::Lt(16U)));
 }
 
 TEST(SweepRounds, MinimizeAutomataWithLargeChunks) {

@@ -13,6 +13,10 @@ constexpr std::uint32_t kFailuresPerPause = 2;
 /// Each further pause doubles these two.
 constexpr std::uint32_t kFirstPauseLength = 12;
 constexpr std::uint32_t kFirstMatchCount = 3;
+/// A round is narrow if it creates so few blocks that every rank can get a list of their parents.
+constexpr std::uint64_t kStatesPerNarrowBlock = 1024;
+constexpr std::uint64_t kMinNarrowBlockCount = 4;
+constexpr std::uint64_t kMaxNarrowBlockCount = 1 << 19;
 
 /// Saturates far above any number of sweep rounds.
 std::uint32_t double_repeatedly(std::uint32_t value, std::uint32_t count) {
@@ -50,6 +54,28 @@ bool RuleSchedule::expects_closure() const {
          (!is_paused() && get_round() + 1 < std::max(schedule_.next_path_hash_round, kFirstHashRound));
 }
 
+bool RuleSchedule::is_narrow(std::uint64_t new_block_count) const {
+  return new_block_count <=
+         std::clamp(state_count_ / kStatesPerNarrowBlock, kMinNarrowBlockCount, kMaxNarrowBlockCount);
+}
+
+std::uint64_t RuleSchedule::count_new_blocks(std::uint32_t round) const {
+  return checkpoint_.get_first_block(round + 1) - checkpoint_.get_first_block(round);
+}
+
+std::uint32_t RuleSchedule::find_last_hash_round() const {
+  std::uint32_t round = 0;
+  for (const RoundRule& rule : checkpoint_.quotient.rules) {
+    if (rule.rule == JumpRule::kPathHash && rule.round < get_round()) round = rule.round;
+  }
+  return round;
+}
+
+bool RuleSchedule::needs_parent_sources() const {
+  return schedule_.failed_hash_count != 0 && find_last_hash_round() + 1 == get_round() &&
+         is_narrow(count_new_blocks(get_round() - 1));
+}
+
 bool RuleSchedule::needs_votes() const {
   if (!choose_lanes().empty()) return false;
   const std::uint32_t voting_round_count = get_round() < kFirstRankedRound ? 1 : 2;
@@ -71,12 +97,13 @@ void RuleSchedule::finish_round(const RoundOutcome& outcome, const SymbolVotes& 
 
 void RuleSchedule::finish_path_hash(std::uint64_t new_block_count) {
   const std::uint32_t round = get_round();
-  const auto count_new_blocks = [&](std::uint32_t earlier_round) {
-    return checkpoint_.get_first_block(earlier_round + 1) - checkpoint_.get_first_block(earlier_round);
-  };
+
   const std::uint64_t expected_count = std::max(count_new_blocks(round - 1), count_new_blocks(round - 2));
   // The rounds before the first hash are too wide to compare with.
   const bool has_failed = round != kFirstHashRound && new_block_count <= expected_count + expected_count / 4;
+  // A failure counts toward a pause only after parent sources have had their turn.
+  if (is_narrow(new_block_count) && !is_narrow(count_new_blocks(find_last_hash_round())))
+    schedule_.failed_hash_count = 0;
   schedule_.failed_hash_count = has_failed ? schedule_.failed_hash_count + 1 : 0;
   history_.clear_winners();
   // A closure hides the symbols that it passes from the votes.

@@ -27,6 +27,10 @@ class RuleSchedule {
   /// Predicts whether the next round has a closure, before the totals of this one are known.
   bool expects_closure() const;
 
+  /// Whether the round's closure uses closure/parent_sources.h: after a path hash that has split almost
+  /// nothing.
+  bool needs_parent_sources() const;
+
   bool needs_votes() const;
   std::span<const std::uint32_t> get_ranking() const { return history_.get_ranking(); }
 
@@ -37,6 +41,10 @@ class RuleSchedule {
   std::uint32_t get_round() const { return checkpoint_.progress.round; }
   bool is_paused() const { return get_round() < schedule_.closure_pause_end; }
   bool allows_values() const;
+  bool is_narrow(std::uint64_t new_block_count) const;
+  std::uint64_t count_new_blocks(std::uint32_t round) const;
+  /// The last earlier round with a path hash, or 0.
+  std::uint32_t find_last_hash_round() const;
   std::vector<PathLane> choose_lanes() const;
   void finish_path_hash(std::uint64_t new_block_count);
   void end_pause();

@@ -1,6 +1,7 @@
 #include "refine/rounds/sweep_rounds.h"
 
 #include "refine/closure/closure_step.h"
+#include "refine/closure/parent_sources.h"
 #include "refine/paths/path_hash.h"
 #include "refine/paths/rule_schedule.h"
 #include "refine/rounds/sweep_partition.h"
@@ -51,6 +52,10 @@ class SweepRounds {
       keys = sweep_rows([term = terms.data()](std::size_t index) { return term[index]; });
     } else {
       shard_.report_step({"closure"});
+      if (schedule_.needs_parent_sources()) {
+        closure_.reset();
+        add_parent_sources(shard_, regions_.get_radii(), states_);
+      }
       if (!closure_) closure_.emplace(regions_, states_);
       risen_count = closure_->run_step(rounds_.recorder);
       closure_.reset();
