@@ -18,17 +18,16 @@ constexpr ClosureValue kSingletonValue = UINT32_MAX;
 struct ValueRecord {
   static ValueRecord split_value(std::uint32_t position, ClosureValue value) {
     const std::uint32_t length = get_length(value);
-    return {position, length, ((value >> 8) - std::min(length, 255U)) % 256, value % 256};
+    return {position, length, (value - (std::min(length, 255U) << 8)) % kLengthUnit};
   }
   ClosureValue get_value() const {
-    return length * kLengthUnit | (distance + std::min(length, 255U)) % 256 << 8 | low_byte;
+    return length * kLengthUnit | (reduced_tag + (std::min(length, 255U) << 8)) % kLengthUnit;
   }
 
   /// In the first exchange, twice the position, plus 1 for a new singleton.
   std::uint32_t position;
   std::uint32_t length;
-  std::uint32_t distance;
-  std::uint32_t low_byte;
+  std::uint32_t reduced_tag;
 };
 
 struct Hop {
@@ -52,9 +51,21 @@ bool mark_records(std::span<const Chunk> chunks, const ClosureValue* values, std
   return (all_flags & kHasClosureRecord) != 0;
 }
 
+/// Copies `nodes`, which are below `node_count`, to `output` in ascending order.
+void sort_distinct_nodes(std::span<const std::uint32_t> nodes, std::uint32_t node_count,
+                         std::uint32_t* output) {
+  if (nodes.size() <= node_count / Bitmap::kWordBits)
+    return sort_keys(std::span(output, std::ranges::copy(nodes, output).out));
+  Bitmap bitmap(node_count);
+  for (const std::uint32_t node : nodes) bitmap.set_bit(node);
+  bitmap.for_each_set_bit(0, node_count,
+                          [&](std::size_t node) { *output++ = static_cast<std::uint32_t>(node); });
+}
+
 /// `states` are those of the run of `records`.
 void raise_values(const LocalIndex* states, std::span<const ValueRecord> records, ClosureValue* values,
                   std::uint8_t* flags) {
+  for (const ValueRecord& record : records) __builtin_prefetch(&states[record.position]);
   for (const ValueRecord& record : records) {
     const LocalIndex state = states[record.position];
     const ClosureValue old_value = values[state];
@@ -141,22 +152,27 @@ class PassRunner {
   /// Returns the number of hops.
   std::uint64_t send_results(std::uint32_t unit, const Region& region,
                              std::span<const std::uint32_t> raised_nodes, UnitExchange& exchange) {
-    Bitmap is_raised(region.get_node_count());
-    for (const std::uint32_t node : raised_nodes) is_raised.set_bit(node);
+    sorted_nodes_.resize(raised_nodes.size() + 1);
+    sort_distinct_nodes(raised_nodes, region.get_node_count(), sorted_nodes_.data());
+    sorted_nodes_.back() = UINT32_MAX;
+    records_.resize(raised_nodes.size());
     std::uint64_t hop_count = 0;
+    const std::uint32_t* node = sorted_nodes_.data();
     const MemberAddress* outer_addresses = region.outer_addresses.data();
-    for (const NodeRun& run : region.runs) {
-      records_.clear();
+    for (const NodeRun run : region.runs) {
+      ValueRecord* end = records_.data();
+      for (; *node < run.get_member_end(); ++node)
+        *end++ = ValueRecord::split_value(*node - run.first_node, values_[*node]);
       hops_.clear();
-      is_raised.for_each_set_bit(run.first_node, run.get_end(), [&](std::size_t node) {
-        const ClosureValue value = values_[node];
-        records_.push_back(ValueRecord::split_value(narrow_cast(node - run.first_node), value));
-        if (node >= run.get_member_end() && get_length(value) != 0)
-          hops_.push_back({outer_addresses[node - run.get_member_end()], value});
-      });
+      for (; *node < run.get_end(); ++node) {
+        *end++ = ValueRecord::split_value(*node - run.first_node, values_[*node]);
+        if (get_length(values_[*node]) != 0)
+          hops_.push_back({outer_addresses[*node - run.get_member_end()], values_[*node]});
+      }
       outer_addresses += run.outer_count;
-      if (!records_.empty())
-        exchange.send_packet(layout_.locate_slice(run.peer), index_.get_region_id(unit), records_);
+      if (end == records_.data()) continue;
+      exchange.send_packet(layout_.locate_slice(run.peer), index_.get_region_id(unit),
+                           std::span(records_.data(), end));
       send_hops(run.peer, exchange);
       hop_count += hops_.size();
     }
@@ -170,9 +186,9 @@ class PassRunner {
       const RegionId region = hop->address.region;
       if (region == kNoRegion)
         throw CorruptDataError("a closure value of nonzero length has left the regions");
-      for (records_.clear(); hop != hops_.end() && hop->address.region == region; ++hop)
-        records_.push_back(ValueRecord::split_value(hop->address.position, hop->value));
-      exchange.send_packet(layout_.locate_region(region), slice, records_);
+      for (hop_records_.clear(); hop != hops_.end() && hop->address.region == region; ++hop)
+        hop_records_.push_back(ValueRecord::split_value(hop->address.position, hop->value));
+      exchange.send_packet(layout_.locate_region(region), slice, hop_records_);
     }
   }
 
@@ -200,6 +216,8 @@ class PassRunner {
 
   Buffer<ValueRecord> records_;
   Buffer<Hop> hops_;
+  Buffer<ValueRecord> hop_records_;
+  Buffer<std::uint32_t> sorted_nodes_;
 };
 
 }  // namespace

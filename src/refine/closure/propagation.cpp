@@ -29,25 +29,42 @@ Adjacency AdjacencyBuilder::reverse_edges(const Adjacency& adjacency) {
 std::span<const std::uint32_t> Propagator::propagate_values(const Adjacency& adjacency,
                                                             std::span<ClosureValue> values) {
   sort_keys(std::span(seeds_));
-  seeds_.push_back(pack_pair(~0U, 0));
+  constexpr std::size_t kPrefetchDistance = 6;
+  for (std::size_t count = 0; count < 2 * kPrefetchDistance; ++count) add_seed(0, 0);
   queue_.resize(values.size() + 1);
+  // Plain pointers, because a store to `values` could alias the members of a span.
+  const std::uint32_t* const offsets = adjacency.offsets.data();
+  const std::uint32_t* const neighbors = adjacency.neighbors.data();
+  ClosureValue* const node_values = values.data();
   std::uint32_t* queue_end = queue_.data();
+  const auto make_offer = [&](std::uint32_t neighbor, ClosureValue offer) {
+    const ClosureValue old_value = node_values[neighbor];
+    node_values[neighbor] = std::max(old_value, offer);
+    *queue_end = neighbor;
+    queue_end += offer > old_value ? 1 : 0;
+    __builtin_prefetch(&offsets[neighbor]);
+  };
+  // Most nodes have at most one neighbor, and take no branch: one without any offers 0 to some other node.
+  const std::uint32_t last_edge = narrow_cast(std::max<std::size_t>(adjacency.neighbors.size(), 1) - 1);
   const auto pass_to_neighbors = [&](std::uint32_t node, ClosureValue value) {
-    const ClosureValue offer = pass_value(value);
-    for (const std::uint32_t neighbor : adjacency.get_neighbors(node)) {
-      const ClosureValue old_value = values[neighbor];
-      values[neighbor] = std::max(old_value, offer);
-      *queue_end = neighbor;
-      queue_end += offer > old_value ? 1 : 0;
-    }
+    const std::uint32_t first = offsets[node];
+    const std::uint32_t end = offsets[node + 1];
+    const ClosureValue offer = value - kLengthUnit;
+    make_offer(neighbors[std::min(first, last_edge)], select_value(first != end, offer, 0U));
+    for (std::uint32_t edge = first + 1; edge < end; ++edge) make_offer(neighbors[edge], offer);
   };
   const std::uint32_t* next = queue_.data();
-  for (const std::uint64_t seed : seeds_) {
-    const ClosureValue seed_value = ~get_high(seed);
-    for (; next != queue_end && values[*next] >= std::max(seed_value, kLengthUnit); ++next)
-      pass_to_neighbors(*next, values[*next]);
+  for (const std::uint64_t* seed = seeds_.data(); !adjacency.neighbors.empty(); ++seed) {
+    const ClosureValue seed_value = ~get_high(*seed);
+    for (; next != queue_end && node_values[*next] >= std::max(seed_value, kLengthUnit); ++next) {
+      __builtin_prefetch(
+          &neighbors[offsets[*std::min<const std::uint32_t*>(next + kPrefetchDistance, queue_end - 1)]]);
+      pass_to_neighbors(*next, node_values[*next]);
+    }
     if (seed_value < kLengthUnit) break;
-    pass_to_neighbors(get_low(seed), seed_value);
+    __builtin_prefetch(&offsets[get_low(seed[2 * kPrefetchDistance])]);
+    __builtin_prefetch(&neighbors[offsets[get_low(seed[kPrefetchDistance])]]);
+    pass_to_neighbors(get_low(*seed), seed_value);
   }
   seeds_.clear();
   return {queue_.data(), queue_end};
