@@ -231,11 +231,8 @@ TEST(Jumps, CommitEachStageAfterACrash) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     SimulatedJob job(input, kRankCount, seed);
     job.schedule_commit_crashes(expected.quotient.rules.at(0).round);
-    for (std::uint64_t crash_count = 0; !job.run_epoch(kEagerOptions, /*operation_limit=*/UINT64_MAX);) {
-      JumpProgress& progress = job.get_checkpoint().jump_progress;
-      stages.insert(get_stage_name(progress));
-      // Once, leave only the fields of version 6.
-      if (crash_count++ == seed) progress = {progress.depths, progress.has_exact_depths, progress.values};
+    while (!job.run_epoch(kEagerOptions, /*operation_limit=*/UINT64_MAX)) {
+      stages.insert(get_stage_name(job.get_checkpoint().jump_progress));
       job.change_membership();
     }
     EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);

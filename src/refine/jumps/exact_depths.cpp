@@ -77,14 +77,11 @@ class ExactDepths {
       return;
     }
     forest_.depths = *std::move(depths);
-    const std::optional<Buffer<SearchState>> states =
-        load_saved_column<SearchState>(shard_, progress_.search_states);
+    const Buffer<SearchState> states = read_column<SearchState>(shard_, progress_.search_states);
     for (LocalIndex index{}; index < shard_.local_state_count; ++index) {
-      if (states) forest_.parents[index] = (*states)[index].parent;
-      if (!states || (*states)[index].awaits_expansion != 0) frontier_.set_bit(index);
+      forest_.parents[index] = states[index].parent;
+      if (states[index].awaits_expansion != 0) frontier_.set_bit(index);
     }
-    // A checkpoint of version 6 has the depths alone.
-    if (!states) forest_.parents = build_search_tree(forest_.depths);
   }
 
   /// Requires update_parents since the last step.
