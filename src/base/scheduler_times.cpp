@@ -17,6 +17,7 @@ std::chrono::nanoseconds read_runnable_time(pid_t thread_id) {
 }
 
 MachineDelays read_machine_delays() {
+  constexpr std::size_t kIdleColumn = 3;
   constexpr std::size_t kIoWaitColumn = 4;
   constexpr std::size_t kStealColumn = 7;
   static const std::int64_t kTicksPerSecond = sysconf(_SC_CLK_TCK) * sysconf(_SC_NPROCESSORS_ONLN);
@@ -28,7 +29,11 @@ MachineDelays read_machine_delays() {
   const auto get_time = [&](std::size_t column) {
     return std::chrono::microseconds(tick_counts[column] * std::micro::den / kTicksPerSecond);
   };
-  return {get_time(kIoWaitColumn), get_time(kStealColumn)};
+  MachineDelays delays{get_time(kIoWaitColumn), get_time(kStealColumn), {}};
+  for (std::size_t column = 0; column < kStealColumn; ++column) {
+    if (column != kIdleColumn && column != kIoWaitColumn) delays.busy_time += get_time(column);
+  }
+  return delays;
 }
 
 }  // namespace dfamin

@@ -14,6 +14,7 @@ std::chrono::nanoseconds read_runnable_time(pid_t thread_id);
 struct MachineDelays {
   std::chrono::microseconds disk_time;   ///< Idle, while a thread waited for a disk.
   std::chrono::microseconds steal_time;  ///< Withheld by the host of a virtual machine.
+  std::chrono::microseconds busy_time;   ///< In which the processor ran a thread or an interrupt.
 };
 
 MachineDelays read_machine_delays();

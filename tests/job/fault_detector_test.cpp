@@ -253,23 +253,24 @@ TEST_F(FaultDetectorTest, ExcludesANodeWithAThirdOfTheProcessor) {
   EXPECT_THAT(get_slow_nodes(), ElementsAre(kTarget));
 }
 
+void compute_with_pauses(WorkerReport& report) {
+  compute_normally(report);
+  report.counters.paused_seconds += 0.8 * kStepSeconds;
+}
+
 TEST_F(FaultDetectorTest, ExcludesAThrottledNodeUnlessAllAreThrottled) {
-  const auto compute_with_pauses = [](WorkerReport& report) {
-    compute_normally(report);
-    report.counters.paused_seconds += 0.8 * kStepSeconds;
-  };
   EXPECT_FALSE(simulate_epoch(600, compute_with_pauses, compute_with_pauses));
   EXPECT_THAT(simulate_epoch(15, compute_with_pauses, compute_normally), is_target_fault(FaultKind::kSlow));
 }
 
-void compute_on_a_third_of_a_host(WorkerReport& report) {
-  compute_normally(report);
-  report.counters.steal_seconds += kStepSeconds * 2 / 3;
-}
-
 TEST_F(FaultDetectorTest, ExcludesANodeWhoseHostWithholdsItsProcessors) {
+  const auto compute_on_a_third_of_a_host = [](WorkerReport& report) {
+    compute_normally(report);
+    report.counters.steal_seconds += kStepSeconds * 2 / 3;
+  };
   EXPECT_FALSE(simulate_epoch(600, compute_on_a_third_of_a_host, compute_on_a_third_of_a_host));
-  EXPECT_THAT(simulate_epoch(5, compute_on_a_third_of_a_host, compute_normally),
+  EXPECT_FALSE(simulate_epoch(6, compute_on_a_third_of_a_host, compute_normally));
+  EXPECT_THAT(simulate_epoch(3, compute_on_a_third_of_a_host, compute_normally),
               is_target_fault(FaultKind::kSlow));
 }
 
@@ -278,12 +279,12 @@ TEST_F(FaultDetectorTest, KeepsASlowNodeForWhichNoOtherWaits) {
     compute_normally(report);
     report.counters.waiting_seconds = 0;
   };
-  EXPECT_FALSE(simulate_epoch(600, compute_on_a_third_of_a_host, compute_without_waiting));
+  EXPECT_FALSE(simulate_epoch(600, compute_with_pauses, compute_without_waiting));
 }
 
 TEST_F(FaultDetectorTest, OnlyRecentExclusionsOfSlowNodesDelayTheNext) {
   const auto find_slow_node = [&](int seconds) {
-    return simulate_epoch(seconds, compute_on_a_third_of_a_host, compute_normally);
+    return simulate_epoch(seconds, compute_with_pauses, compute_normally);
   };
   const std::vector<Recovery> exclusions(3,
                                          {.cause = find_slow_node(5).value_or(Fault{}).cause, .time = 100});

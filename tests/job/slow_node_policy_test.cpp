@@ -7,6 +7,8 @@
 #include <random>
 #include <set>
 
+#include "job/worker/steal_meter.h"
+
 namespace dfamin {
 namespace {
 
@@ -40,7 +42,7 @@ Outcome simulate_job(const SimulatedJob& job, const History& list_slow_nodes) {
     for (auto& [node_id, slowness] : sample.nodes) slowness = Slowness::kNone;
     for (const NodeId node_id : list_slow_nodes(outcome.seconds, excluded_nodes)) {
       if (excluded_nodes.contains(node_id)) continue;
-      sample.nodes[node_id] = Slowness::kProcessor;
+      sample.nodes[node_id] = Slowness::kCertain;
       sample.waiting_fraction = 1 - kSlowSpeed;
     }
     work += kStepSeconds * (1 - sample.waiting_fraction);
@@ -131,6 +133,40 @@ TEST(SlowNodePolicyTest, RandomHistoriesHaveFewExclusionsInAnyInterval) {
     total_count += times.size();
   }
   EXPECT_GT(total_count, 200);
+}
+
+/// The nodes after those of `highest_shares` have `usual_share`.
+std::vector<NodeId> find_outliers(NodeId node_count, const std::vector<double>& highest_shares,
+                                  std::optional<double> usual_share) {
+  std::map<NodeId, WorkerReport> probes;
+  for (NodeId node_id = 0; node_id < node_count; ++node_id)
+    probes[node_id].steal_share = node_id < highest_shares.size() ? highest_shares[node_id] : usual_share;
+  return find_steal_outliers(probes);
+}
+
+TEST(StealOutlierTest, AreFewAndClearlyAboveTheMedian) {
+  // Those of an upload on 100 virtual machines.
+  const std::vector shares{0.49, 0.31, 0.26, 0.23, 0.22, 0.21, 0.19};
+  EXPECT_THAT(find_outliers(100, shares, 0.08), testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(find_outliers(40, shares, 0.08), testing::ElementsAre(0, 1));
+  EXPECT_THAT(find_outliers(19, shares, 0.08), testing::IsEmpty());
+  EXPECT_THAT(find_outliers(100, shares, 0.45), testing::IsEmpty());
+  EXPECT_THAT(find_outliers(100, shares, std::nullopt), testing::IsEmpty());
+}
+
+TEST(StealMeterTest, KeepsTheShareOfAnUploadForAWhile) {
+  using namespace std::chrono_literals;
+  StealMeter meter;
+  MachineDelays delays{.steal_time = 1h, .busy_time = 1h};
+  meter.record_sample(delays, 1000);
+  EXPECT_EQ(meter.get_steal_share(), std::nullopt);
+  delays.steal_time += 1s;
+  delays.busy_time += 3s;
+  meter.record_sample(delays, 1004);
+  meter.record_sample(delays, 1014);
+  EXPECT_THAT(meter.get_steal_share(), testing::Optional(testing::DoubleEq(0.25)));
+  meter.record_sample(delays, 1100);
+  EXPECT_EQ(meter.get_steal_share(), std::nullopt);
 }
 
 }  // namespace

@@ -369,8 +369,8 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
   EpochSample sample{elapsed_seconds, compute_median(&Member::waiting_fraction),
                      members_.at(root_node_).report.commit_count};
   for (auto& [node_id, member] : members_) {
-    const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction ||
-                              (1 - member.steal_fraction) * kContentionFactor < unstolen_fraction;
+    const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction;
+    const bool has_busy_host = (1 - member.steal_fraction) * kContentionFactor < unstolen_fraction;
     const bool shares_processor =
         processor_share > kMinUsualProcessorShare &&
         get_processor_share(member).value_or(1) * kContentionFactor < processor_share;
@@ -381,8 +381,8 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
                             member.cpu_load * kSlowFactor < peak_cpu_load &&
                             member.traffic_rate * kSlowFactor < peak_traffic_rate;
     Slowness& slowness = sample.nodes[node_id];
-    if (is_delayed || is_starved) slowness = Slowness::kNetwork;
-    if (is_throttled || shares_processor) slowness = Slowness::kProcessor;
+    if (has_busy_host || is_delayed || is_starved) slowness = Slowness::kLikely;
+    if (is_throttled || shares_processor) slowness = Slowness::kCertain;
     const bool delays_others = slowness != Slowness::kNone || contains_node(stragglers, node_id);
     member.delay_seconds =
         std::clamp(member.delay_seconds + (delays_others ? elapsed_seconds : -elapsed_seconds / 2), 0.0,

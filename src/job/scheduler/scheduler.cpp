@@ -267,8 +267,9 @@ std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job, Prob
     const auto is_probed = [&](NodeId node_id) { return probes.contains(node_id); };
     std::vector<NodeId> node_ids = plan->get_node_ids();
     if (std::ranges::all_of(node_ids, is_probed)) return plan;
+    const bool is_first_probe = probes.empty();
     // After a first failure, probe all candidates at once instead of one substitute after another.
-    if (!probes.empty()) node_ids.assign(candidates.begin(), candidates.end());
+    if (!is_first_probe) node_ids.assign(candidates.begin(), candidates.end());
     std::erase_if(node_ids, is_probed);
     ProbeResult result = probe_nodes(node_, node_ids);
     for (const NodeId node_id : node_ids) probes[node_id] = std::nullopt;
@@ -282,6 +283,12 @@ std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job, Prob
       spdlog::warn("event=probe_failed node={} error=\"connections with several nodes are stalled\"",
                    node_id);
       exclude_node(node_id, FaultKind::kCutOff);
+    }
+    if (!is_first_probe || job.record.started_at != 0) continue;
+    for (const NodeId node_id : find_steal_outliers(reports)) {
+      spdlog::info("event=slow_node_avoided node={} steal_share={:.2f}", node_id,
+                   reports.at(node_id).steal_share.value_or(0));
+      exclude_node(node_id, FaultKind::kSlow);
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 
 namespace dfamin {
@@ -14,16 +15,35 @@ constexpr double kRestartSeconds = 3;
 constexpr double kToleratedDelayFraction = 0.5;
 /// An exclusion is recent for this many times the duration of a recovery.
 constexpr double kRecentRecoveryCount = 64;
-/// Hosts take a machine's processors away in shorter bursts.
+/// However cheap the recovery, a shorter slowness is no reason to expect more.
 constexpr double kMinSlowSeconds = 4;
 constexpr double kMinSlowPollCount = 2.5;
 
+constexpr std::size_t kNodesPerOutlier = 20;
+/// The shares in a job are about twice those during its upload.
+constexpr double kOutlierFactor = 1.2;
+
 double get_weight(Slowness slowness) {
   if (slowness == Slowness::kNone) return -1;
-  return slowness == Slowness::kProcessor ? 1 : 0.5;
+  return slowness == Slowness::kCertain ? 1 : 0.5;
 }
 
 }  // namespace
+
+std::vector<NodeId> find_steal_outliers(const std::map<NodeId, WorkerReport>& probes) {
+  std::vector<std::pair<double, NodeId>> received_shares;
+  for (const auto& [node_id, report] : probes) {
+    if (report.steal_share) received_shares.emplace_back(1 - *report.steal_share, node_id);
+  }
+  std::ranges::sort(received_shares);
+  std::vector<NodeId> node_ids;
+  for (const auto& [share, node_id] :
+       std::span(received_shares).first(received_shares.size() / kNodesPerOutlier)) {
+    if (share * kOutlierFactor < received_shares[received_shares.size() / 2].first)
+      node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
 
 std::vector<NodeId> SlowNodePolicy::select_slow_nodes(const EpochSample& sample) {
   epoch_seconds_ += sample.seconds;

@@ -5,14 +5,19 @@
 #include <map>
 #include <vector>
 
-#include "net/transport.h"
+#include "job/worker/worker_report.h"
 
 namespace dfamin {
 
+/// Returns the few nodes whose host has recently withheld clearly more processor time than the median one's.
+/// Leaving them out of a job's first epoch costs no recovery, and at most a twentieth of the workers.
+std::vector<NodeId> find_steal_outliers(const std::map<NodeId, WorkerReport>& probes);
+
 enum class Slowness : std::uint8_t {
   kNone,
-  kNetwork,    ///< Inferred from round trips and waits, which a busy node also has.
-  kProcessor,  ///< Measured by the node.
+  /// Counts half. A busy node also has long round trips, and hosts withhold processors in bursts of seconds.
+  kLikely,
+  kCertain,
 };
 
 /// The state of an epoch during one step of the caller.

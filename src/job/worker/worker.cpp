@@ -23,7 +23,11 @@ Worker::Worker(const NodeContext& node, GroupRegistry& groups)
       groups_(groups),
       oom_kill_(take_oom_kill(NodeFiles(node.config).oom_kill_marker)),
       scratch_space_(node.config.data_directory / "scratch", {log_scratch_file, log_refused_write}),
-      task_("worker", std::chrono::seconds(1), [this] { follow_epoch(); }),
+      task_("worker", std::chrono::seconds(1),
+            [this] {
+              follow_epoch();
+              measure_steal();
+            }),
       subscription_(node.mirror.subscribe([this](const JobSnapshot&) { task_.request_run(); })) {
   register_survey_handlers(node_.transport);
   serve_calls<ReportRequest>(node_.transport, kWorkerReportMethod,
@@ -59,6 +63,12 @@ void Worker::follow_epoch() {
   run_ = std::move(run);
 }
 
+void Worker::measure_steal() {
+  const MachineDelays delays = read_machine_delays();
+  const std::lock_guard lock(mutex_);
+  steal_meter_.record_sample(delays, get_clock_seconds());
+}
+
 bool Worker::is_participant(const Job& job) const {
   return std::ranges::any_of(job.record.plan.participants, [&](const Participant& participant) {
     return participant.node == node_.config.address.id &&
@@ -78,6 +88,7 @@ WorkerReport Worker::make_report(const ReportRequest& request) const {
     report.oom_kill = oom_kill_;
   }
   const std::lock_guard lock(mutex_);
+  if (request.epoch == 0) report.steal_share = steal_meter_.get_steal_share();
   if (run_ && run_->get_epoch() == request.epoch) run_->complete_report(request, report);
   return report;
 }

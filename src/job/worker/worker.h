@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/worker/epoch_run.h"
+#include "job/worker/steal_meter.h"
 
 namespace dfamin {
 
@@ -15,6 +16,7 @@ class Worker {
 
  private:
   void follow_epoch();
+  void measure_steal();
   bool is_participant(const Job& job) const;
   WorkerReport make_report(const ReportRequest& request) const;
 
@@ -25,7 +27,8 @@ class Worker {
   std::atomic<Clock::time_point> follow_time_{Clock::now()};  ///< Of the latest call of follow_epoch.
   ScratchSpace scratch_space_;
   std::optional<AttemptState> attempt_;  ///< Only `task_` and `run_` use it.
-  mutable std::mutex mutex_;             ///< Guards the pointer `run_`, which only `task_` changes.
+  mutable std::mutex mutex_;             ///< Guards the next two members, which only `task_` changes.
+  StealMeter steal_meter_;
   std::unique_ptr<EpochRun> run_;
   PeriodicTask task_;
   Subscription subscription_;

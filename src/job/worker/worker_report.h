@@ -65,10 +65,11 @@ struct WorkerReport {
   std::uint64_t incarnation = 0;
   Revision mirror_revision = 0;
   bool has_stalled_disk = false;  ///< See DiskProbe::is_stalled.
-  // The next three fields are set only for a probe.
+  // The next four fields are set only for a probe.
   bool declines_work = false;  ///< Its disk is full or stalled, it is blocked, or it reaches few nodes.
   std::set<NodeId> stalled_peers;
-  std::optional<OomKill> oom_kill;  ///< Of the previous process of this node.
+  std::optional<OomKill> oom_kill;    ///< Of the previous process of this node.
+  std::optional<double> steal_share;  ///< See StealMeter.
   bool has_joined = false;  ///< The node runs the requested epoch. Otherwise the fields below are unset.
 
   EpochError error;
