@@ -253,6 +253,26 @@ TEST_F(FaultDetectorTest, ExcludesANodeWithAThirdOfTheProcessor) {
   EXPECT_THAT(get_slow_nodes(), ElementsAre(kTarget));
 }
 
+TEST_F(FaultDetectorTest, ExcludesANodeWithAThirdOfTheProcessorInLongSteps) {
+  const auto compute_on_shared_core = [](WorkerReport& report) {
+    ++report.operation_count;
+    report.counters.cpu_seconds += kStepSeconds / 3;
+    report.counters.rank_cpu_seconds += kStepSeconds / 3;
+    report.counters.rank_runnable_seconds += kStepSeconds * 2 / 3;
+  };
+  const auto compute_on_own_core = [](WorkerReport& report) {
+    compute_normally(report);
+    report.counters.rank_cpu_seconds += kStepSeconds;
+  };
+  const auto wait_without_work = [](WorkerReport& report) {
+    ++report.operation_count;
+    report.counters.waiting_seconds += kStepSeconds;
+  };
+  EXPECT_FALSE(simulate_epoch(2, compute_on_shared_core, compute_on_own_core));
+  EXPECT_THAT(simulate_epoch(4, compute_on_shared_core, wait_without_work),
+              is_target_fault(FaultKind::kSlow));
+}
+
 void compute_with_pauses(WorkerReport& report) {
   compute_normally(report);
   report.counters.paused_seconds += 0.8 * kStepSeconds;
@@ -289,7 +309,7 @@ TEST_F(FaultDetectorTest, OnlyRecentExclusionsOfSlowNodesDelayTheNext) {
   const std::vector<Recovery> exclusions(3,
                                          {.cause = find_slow_node(5).value_or(Fault{}).cause, .time = 100});
   begin_epoch(exclusions, 110);
-  EXPECT_FALSE(find_slow_node(20));
+  EXPECT_FALSE(find_slow_node(15));
   EXPECT_TRUE(find_slow_node(10));
   begin_epoch(exclusions, 1000);
   EXPECT_TRUE(find_slow_node(5));

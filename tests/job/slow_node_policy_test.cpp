@@ -112,8 +112,8 @@ TEST(SlowNodePolicyTest, FutileExclusionsBecomeRare) {
 }
 
 TEST(SlowNodePolicyTest, RandomHistoriesHaveFewExclusionsInAnyInterval) {
-  // No estimate of a recovery is below 3 s, so an exclusion is recent for 64 times that.
-  constexpr double kIntervalSeconds = 192;
+  // No estimate of a recovery is below 2 s, so an exclusion is recent for 64 times that.
+  constexpr double kIntervalSeconds = 128;
   std::size_t total_count = 0;
   for (unsigned seed = 0; seed < 40; ++seed) {
     std::mt19937 random(seed);

@@ -150,6 +150,7 @@ void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
     update_average(member.running_thread_count, &ActivityCounters::cpu_seconds);
     update_average(member.running_rank_count, &ActivityCounters::rank_cpu_seconds);
     update_average(member.runnable_rank_count, &ActivityCounters::rank_runnable_seconds);
+    member.active_processor_share = get_processor_share(member).value_or(member.active_processor_share);
     member.peak_cpu_load = std::max(member.peak_cpu_load, member.cpu_load);
     member.peak_traffic_rate = std::max(member.peak_traffic_rate, member.traffic_rate);
   }
@@ -353,8 +354,7 @@ std::optional<Fault> FaultDetector::detect_flapping(double elapsed_seconds) {
 std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
   const double running_fraction = 1 - compute_median(&Member::paused_fraction);
   const double unstolen_fraction = 1 - compute_median(&Member::steal_fraction);
-  const double processor_share =
-      compute_median([](const Member& member) { return get_processor_share(member).value_or(0); });
+  const double processor_share = compute_median(&Member::active_processor_share);
   const double cpu_load = compute_median(&Member::cpu_load);
   const double peak_cpu_load = std::min(1.0, compute_median(&Member::peak_cpu_load));
   const double traffic_rate = compute_median(&Member::traffic_rate);

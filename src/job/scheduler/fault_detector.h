@@ -84,7 +84,9 @@ class FaultDetector {
     double running_rank_count = 0;
     double runnable_rank_count = 0;
     double running_thread_count = 0;  ///< Likewise, with those that serve transfers and repairs.
-    double outage_seconds = 0;        ///< The sum of its recent silences.
+    double active_processor_share =
+        0;                      ///< The latest result of get_processor_share. It outlasts a long wait.
+    double outage_seconds = 0;  ///< The sum of its recent silences.
     /// Grows while the node looks slow or the others wait for it, and shrinks otherwise. For display only.
     double delay_seconds = 0;
   };

@@ -9,7 +9,7 @@ namespace dfamin {
 namespace {
 
 /// For the probes, the new epoch and its connections, and reading the states of the excluded nodes.
-constexpr double kRestartSeconds = 3;
+constexpr double kRestartSeconds = 2;
 /// The part of a recovery's time that a first slow node may cost. It is below 1 because slowness usually
 /// lasts.
 constexpr double kToleratedDelayFraction = 0.5;
