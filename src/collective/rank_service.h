@@ -38,6 +38,12 @@ class RankService {
     throw std::logic_error("a rank that has not failed lacks a service");
   }
 
+  /// Like a kOneSided call_ranks, but thread-safe. Returns nothing if the service of some rank does not
+  /// exist.
+  std::optional<std::vector<Bytes>> try_call_ranks(std::vector<Bytes> requests) const {
+    return communicator_.call_ranks(service_, std::move(requests));
+  }
+
   /// Returns nothing if the service does not exist on `rank` yet, or no longer.
   std::optional<Bytes> try_call_rank(Rank rank, Bytes request) const {
     std::vector<Bytes> requests(communicator_.get_rank_count());

@@ -2,6 +2,9 @@
 
 #include <xxhash.h>
 
+#include <future>
+
+#include "base/record_codec.h"
 #include "rows/row_codec.h"
 #include "rows/row_digest.h"
 #include "verify/checks/equivalence.h"
@@ -10,7 +13,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// The peak of a batch, for each row and each patch of its pieces.
-constexpr std::size_t kBytesPerPatch = 28;
+constexpr std::size_t kBytesPerPatch = 32;
 
 /// The pieces of a task are those of the input, followed by that of the output, if it has one.
 enum Column : std::uint8_t { kHeaderColumn, kSplitColumn, kStateMapColumn, kDepthColumn, kMemberCountColumn };
@@ -31,6 +34,21 @@ const TaskPiece* find_output_piece(const PieceTask& task) {
 template <Serializable Value>
 void add_value_column(PieceTask& task, Value value) {
   task.columns.push_back({share_bytes(Buffer<Value>{value}.template reinterpret_as<std::byte>())});
+}
+
+/// Only the task reads these `values`, so they wait in their encoded form.
+void add_encoded_column(PieceTask& task, const auto& values) {
+  ByteWriter writer;
+  writer.write_array(encode_records(values));
+  Bytes bytes = writer.take_bytes();
+  while (bytes.size() % sizeof(std::uint32_t) != 0) bytes.push_back({});
+  bytes.shrink_to_fit();
+  task.columns.push_back({share_bytes(std::move(bytes))});
+}
+
+template <Serializable Value>
+Buffer<Value> decode_column(const PieceTask& task, Column column) {
+  return decode_records(ByteReader(task.columns[column].bytes).read_array<Bytes>()).reinterpret_as<Value>();
 }
 
 std::uint64_t hash_task(const PieceTask& task, std::size_t column_count) {
@@ -112,8 +130,8 @@ void check_rows(const ChunkChecker& checker, std::span<const PieceTask> tasks) {
   auto piece = pieces.begin();
   for (const PieceTask& task : tasks) {
     const TaskHeader header = get_header(task);
-    EquivalenceCheck equivalence(checker.context, header.first_output_state,
-                                 task.get_column<StateId>(kMemberCountColumn));
+    const Buffer<StateId> member_counts = decode_column<StateId>(task, kMemberCountColumn);
+    EquivalenceCheck equivalence(checker.context, header.first_output_state, member_counts);
     if (const TaskPiece* output = find_output_piece(task); output != nullptr && has_part(task, kDigestPart))
       read_output_piece(checker, *output, has_part(task, kInputPart) ? &equivalence : nullptr);
     for (const auto end = piece + header.input_piece_count; piece != end; ++piece) {
@@ -123,16 +141,33 @@ void check_rows(const ChunkChecker& checker, std::span<const PieceTask> tasks) {
   }
 }
 
-void check_subblocks(const ChunkChecker& checker, std::span<const PieceTask> tasks) {
+std::vector<SignaturePiece> list_signature_pieces(std::span<const PieceTask> tasks) {
   std::vector<SignaturePiece> pieces;
   for (const PieceTask& task : tasks) {
     const TaskPiece* output = find_output_piece(task);
-    const std::span<const SplitCount> splits = task.get_column<SplitCount>(kSplitColumn);
-    if (output != nullptr && (has_part(task, kBirthPart) || !splits.empty()))
-      pieces.push_back(
-          {to_id(output->location.first_state), *output->rows, has_part(task, kBirthPart), splits});
+    Buffer<SplitCount> splits = decode_column<SplitCount>(task, kSplitColumn);
+    if (output == nullptr || (!has_part(task, kBirthPart) && splits.empty())) continue;
+    pieces.push_back(
+        {to_id(output->location.first_state), *output->rows, has_part(task, kBirthPart), std::move(splits)});
   }
-  if (!pieces.empty()) add_signatures(checker.context, checker.ancestry, pieces, checker.keys);
+  return pieces;
+}
+
+void check_batch(const ChunkChecker& checker, std::span<PieceTask> tasks) {
+  const Shard& shard = checker.context.shard;
+  shard.report_step(
+      {"checking the result", tasks[0].first_state, shard.shape.state_count, /*later_sweep_count=*/0});
+  const std::vector<SignaturePiece> pieces = list_signature_pieces(tasks);
+  // The lookups of the ancestors wait for the network while this thread checks the rows.
+  std::future<ForestSelection> selection = std::async(
+      shares_arrays(shard) ? std::launch::deferred : std::launch::async,
+      [&] { return pieces.empty() ? ForestSelection{} : select_ancestors(checker.ancestry, pieces); });
+  check_rows(checker, tasks);
+  for (PieceTask& task : tasks) {
+    for (TaskPiece& piece : std::span(task.pieces).first(get_header(task).input_piece_count))
+      piece.rows.reset();
+  }
+  add_signatures(checker.context, pieces, selection.get(), checker.keys);
 }
 
 }  // namespace
@@ -141,26 +176,16 @@ PieceTask make_piece_task(ChunkTask chunk) {
   PieceTask task{chunk.first_state, std::move(chunk.input_pieces)};
   add_value_column(task, TaskHeader{chunk.parts, narrow_cast(task.pieces.size()), chunk.first_output_state});
   if (chunk.output_piece) task.pieces.push_back({*chunk.output_piece});
-  task.add_column(chunk.splits);
+  add_encoded_column(task, chunk.splits);
   task.add_column(chunk.state_map);
   task.add_column(chunk.depths);
-  task.add_column(chunk.member_counts);
+  add_encoded_column(task, chunk.member_counts);
   return task;
 }
 
 TaskProcessor ChunkChecker::make_processor(std::size_t batch_bytes) const {
-  const auto process_batch = [this](std::span<PieceTask> tasks) {
-    context.shard.report_step({"checking the result", tasks[0].first_state, context.shard.shape.state_count,
-                               /*later_sweep_count=*/0});
-    check_rows(*this, tasks);
-    for (PieceTask& task : tasks) {
-      for (TaskPiece& piece : std::span(task.pieces).first(get_header(task).input_piece_count))
-        piece.rows.reset();
-    }
-    check_subblocks(*this, tasks);
-  };
-  return {std::bind_front(decode_piece, std::cref(context)), process_batch, batch_bytes / kBytesPerPatch,
-          append_task_hash};
+  return {std::bind_front(decode_piece, std::cref(context)), std::bind_front(check_batch, std::cref(*this)),
+          batch_bytes / kBytesPerPatch, append_task_hash};
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -14,7 +14,7 @@ enum ChunkPart : std::uint32_t {
   kBirthPart = 4,   ///< The subblocks in which the output states are born.
 };
 
-/// The contents of a task. Its spans must outlive the task.
+/// The contents of a task. `state_map` and `depths` must outlive it.
 struct ChunkTask {
   StateNumber first_state;  ///< Of the input chunk.
   std::uint32_t parts;

@@ -15,6 +15,9 @@ template <typename... Arguments>
   throw VerificationError(fmt::format(format, std::move(arguments)...));
 }
 
+/// For a rank that finds a service missing. The rank whose failure has destroyed it supplies the message.
+[[noreturn]] inline void fail_after_other_rank() { throw VerificationError(""); }
+
 /// Collective. Calls `run_checks` with a shard whose communicator reserves the last two counters of each
 /// Summary. If it throws VerificationError or a decoding error on any rank, every rank throws
 /// VerificationError with the message of the lowest such rank.

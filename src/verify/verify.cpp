@@ -73,90 +73,90 @@ LocalInput read_local_input(const Shard& shard, const VerificationTask& task, Pr
   return input;
 }
 
-/// The arrays that this rank's tasks and the lookups of all ranks read.
-class LocalArrays {
- public:
-  /// Collective.
-  LocalArrays(const Context& context, LocalInput input)
-      : context_(context), input_pieces_(std::move(input.pieces)), pieces_(locate_output_pieces(context)) {
-    if (context.progress.get_saved_input().position != kNoState) {
-      member_counts_ = count_distant_members(context, input.state_map);
-      reachability.emplace(context, std::move(input.state_map), std::move(input.search_depths));
+/// Collective. Returns tasks for all that the saved progress does not cover. `reachability` is null if that
+/// covers the input rows.
+std::vector<PieceTask> make_tasks(const Context& context, std::vector<TaskPiece> input_pieces,
+                                  const ReachabilityCheck* reachability, Buffer<StateId> member_counts,
+                                  const OutputPieces& output_pieces, const LocalCertificate& certificate) {
+  const Splits splits(context, certificate.get_origins(), output_pieces);
+  const StateId signature_position = context.progress.get_saved_signatures().position;
+  std::vector<PieceTask> tasks;
+  auto next_piece = input_pieces.begin();
+  for (const Chunk* range = context.layout.get_ranges().data(); const Chunk& chunk : context.shard.chunks) {
+    ChunkTask task{chunk.first_state, kDigestPart, range->first_state};
+    if (range->state_count != 0) task.output_piece = output_pieces.find_rows(*range);
+    if (chunk.first_state >= signature_position) {
+      task.parts |= kBirthPart;
+      task.splits = splits.select_range(*range);
     }
-    input = {};
-    LocalCertificate certificate = read_certificate(context, pieces_);
-    splits_.emplace(context, certificate.get_origins(), pieces_);
-    ancestry.emplace(context, std::move(certificate));
-  }
-
-  /// Must precede take_tasks.
-  std::size_t get_memory_size() const {
-    std::size_t bytes = std::span(member_counts_).size_bytes() + splits_->get_memory_size() +
-                        ancestry->get_memory_size() + (reachability ? reachability->get_memory_size() : 0);
-    for (const TaskPiece& piece : input_pieces_) bytes += piece.encoded.bytes.size();
-    return bytes;
-  }
-
-  /// Returns tasks for all that the saved progress does not cover.
-  std::vector<PieceTask> take_tasks() {
-    const StateId signature_position = context_.progress.get_saved_signatures().position;
-    std::vector<PieceTask> tasks;
-    auto next_piece = input_pieces_.begin();
-    for (std::size_t index = 0; index < context_.shard.chunks.size(); ++index) {
-      const Chunk& chunk = context_.shard.chunks[index];
-      const Chunk& range = context_.layout.get_ranges()[index];
-      ChunkTask task{chunk.first_state, kDigestPart, range.first_state};
-      if (range.state_count != 0) task.output_piece = pieces_.find_rows(range);
-      if (chunk.first_state >= signature_position) {
-        task.parts |= kBirthPart;
-        task.splits = splits_->select_range(range);
-      }
-      const auto first_piece = next_piece;
-      while (next_piece != input_pieces_.end() &&
-             next_piece->location.first_state - chunk.first_state < chunk.state_count)
-        ++next_piece;
-      if (chunk.first_state >= context_.progress.get_saved_input().position) {
-        task.parts |= kInputPart;
-        task.input_pieces.assign(first_piece, next_piece);
-        task.state_map = reachability->select_state_map(chunk);
-        task.depths = reachability->select_depths(chunk);
-        task.member_counts = std::span(member_counts_).subspan(range.first_index, range.state_count);
-      }
-      if (task.output_piece || !task.input_pieces.empty()) tasks.push_back(make_piece_task(std::move(task)));
+    const auto first_piece = next_piece;
+    while (next_piece != input_pieces.end() &&
+           next_piece->location.first_state - chunk.first_state < chunk.state_count)
+      ++next_piece;
+    if (chunk.first_state >= context.progress.get_saved_input().position) {
+      task.parts |= kInputPart;
+      task.input_pieces.assign(first_piece, next_piece);
+      task.state_map = reachability->select_state_map(chunk);
+      task.depths = reachability->select_depths(chunk);
+      task.member_counts = std::span(member_counts).subspan(range->first_index, range->state_count);
     }
-    input_pieces_.clear();
-    for (const auto& [piece, splits] : splits_->get_detached_parts()) {
-      if (piece.first_input_state < signature_position) continue;
-      tasks.push_back(make_piece_task(
-          {piece.first_input_state, /*parts=*/0, to_id(piece.rows.first_state), piece.rows, splits}));
-    }
-    return tasks;
+    if (task.output_piece || !task.input_pieces.empty()) tasks.push_back(make_piece_task(std::move(task)));
+    ++range;
   }
+  for (const auto& [piece, part_splits] : splits.get_detached_parts()) {
+    if (piece.first_input_state < signature_position) continue;
+    tasks.push_back(make_piece_task(
+        {piece.first_input_state, /*parts=*/0, to_id(piece.rows.first_state), piece.rows, part_splits}));
+  }
+  return tasks;
+}
 
-  std::optional<ReachabilityCheck> reachability;  ///< Empty if the input rows have been checked.
-  std::optional<Ancestry> ancestry;
+/// Returns the memory of the pieces and columns of `tasks`, which includes the state map and the depths.
+std::size_t count_task_bytes(std::span<const PieceTask> tasks) {
+  std::size_t bytes = 0;
+  for (const PieceTask& task : tasks) {
+    for (const TaskPiece& piece : task.pieces) bytes += piece.encoded.bytes.size();
+    for (const TaskColumn& column : task.columns) bytes += column.bytes.size();
+  }
+  return bytes;
+}
 
- private:
-  const Context& context_;
-  std::vector<TaskPiece> input_pieces_;
-  OutputPieces pieces_;
-  Buffer<StateId> member_counts_;
-  std::optional<Splits> splits_;
-};
+/// A larger batch requests fewer states twice. But the first touch of its memory costs more than that saves,
+/// and no other rank can steal a task from it.
+std::size_t choose_batch_bytes(const Context& context) {
+  constexpr std::size_t kMinBytes = 32 << 20;
+  constexpr std::size_t kBytesPerState = 64;
+  return std::min(context.task.get_batch_bytes(),
+                  std::max(kMinBytes, kBytesPerState * context.shard.local_state_count));
+}
 
 /// Collective. Constructs `keys`, lists the output pieces that this rank has read in `verified`, and returns
 /// the totals of all ranks.
 Totals sweep_rows(const Context& context, LocalInput input, std::optional<DistinctKeys>& keys,
                   Buffer<VerifiedPiece>& verified) {
-  LocalArrays arrays(context, std::move(input));
-  const std::size_t batch_bytes = context.task.get_batch_bytes();
+  const OutputPieces output_pieces = locate_output_pieces(context);
+  CertificateReader reader(context, output_pieces);
+  Buffer<StateId> member_counts;
+  std::unique_ptr<ReachabilityCheck> reachability;
+  if (context.progress.get_saved_input().position != kNoState) {
+    member_counts = count_distant_members(context, input.state_map);
+    reachability = std::make_unique<ReachabilityCheck>(context, std::move(input.state_map),
+                                                       std::move(input.search_depths));
+  }
+  input.state_map = {};
+  LocalCertificate certificate = reader.read_lineage();
+  std::vector<PieceTask> tasks = make_tasks(context, std::move(input.pieces), reachability.get(),
+                                            std::move(member_counts), output_pieces, certificate);
+  reader.read_records(certificate);
+  const Ancestry ancestry(context, std::move(certificate));
+
+  const std::size_t batch_bytes = choose_batch_bytes(context);
+  const std::size_t used_bytes = count_task_bytes(tasks) + ancestry.get_memory_size() + batch_bytes;
   // The other half is slack.
-  const std::size_t spare_bytes =
-      context.shard.memory.get_spare_bytes(arrays.get_memory_size() + batch_bytes) / 2;
-  keys.emplace(context.shard, context.progress.get_saved_signatures().key_segments, spare_bytes);
-  return sweep_chunks(
-      {context, arrays.reachability ? &*arrays.reachability : nullptr, *arrays.ancestry, *keys, verified},
-      arrays.take_tasks(), batch_bytes);
+  keys.emplace(context.shard, context.progress.get_saved_signatures().key_segments,
+               context.shard.memory.get_spare_bytes(used_bytes) / 2);
+  return sweep_chunks({context, reachability.get(), ancestry, *keys, verified}, std::move(tasks),
+                      batch_bytes);
 }
 
 VerifiedResult run_checks(const Shard& shard, const VerificationTask& task, ByteSpan initial_state) {

@@ -73,7 +73,7 @@ TEST(MinimalityTest, RejectsMalformedLineages) {
   const Automaton chain = make_chain(3);
   expect_verdict(claim_minimal(chain, {{}, {0, 1}, {0, 0}}), kAccepted);
   expect_verdict(claim_minimal(chain, {{}, {}, {0, 0}}), "has 2 roots");
-  expect_verdict(claim_minimal(chain, {{1, 0}, {2, 1}, {0, 2}}), "has 0 roots");
+  expect_verdict(claim_minimal(chain, {{1, 0}, {2, 1}, {0, 2}}), "the lineage");
   expect_verdict(claim_minimal(chain, {{}, {3, 1}, {0, 0}}), "has parent 3");
   expect_verdict(claim_minimal(chain, {{}, {0, 0xFFFFFFFE}, {0, 0}}), "birth_round 4294967294");
   expect_verdict(claim_minimal(chain, {{}, {2, 0}, {0, 0}}), "not younger than its parent");

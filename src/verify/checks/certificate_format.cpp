@@ -2,7 +2,6 @@
 
 #include "automaton/record_piece.h"
 #include "rows/lineage.h"
-#include "shard/range_reader.h"
 #include "verify/kernels/rule_index.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
@@ -55,41 +54,55 @@ void append_records(StateId state, std::span<const CertificateRecord> stored, co
   }
 }
 
+std::vector<SegmentRange> list_ranges(const OutputPieces& pieces) {
+  std::vector<SegmentRange> ranges;
+  for (const std::vector<PieceLocation>* list : {&pieces.lineage, &pieces.records})
+    std::ranges::transform(*list, std::back_inserter(ranges), &PieceLocation::range);
+  return ranges;
+}
+
 }  // namespace
 
-LocalCertificate read_certificate(const Context& context, const OutputPieces& pieces) {
+CertificateReader::CertificateReader(const Context& context, const OutputPieces& pieces)
+    : context_(context),
+      pieces_(pieces),
+      reader_(context.shard.store, list_ranges(pieces), context.task.get_batch_bytes()) {
   check_rules(context.task.quotient.rules, context.shard.shape.symbol_count);
-  const bool has_records = !pieces.records.empty();
-  std::vector<SegmentRange> ranges;
-  for (std::size_t index = 0; index < pieces.lineage.size(); ++index) {
-    ranges.push_back(pieces.lineage[index].range);
-    if (has_records) ranges.push_back(pieces.records[index].range);
-  }
-  RangeReader reader(context.shard.store, std::move(ranges), context.task.get_batch_bytes());
-  const RuleIndex rules(context.task.quotient.rules);
-  const StateCount state_count = context.layout.get_shape().state_count;
+}
 
+LocalCertificate CertificateReader::read_lineage() {
+  const StateCount state_count = context_.layout.get_shape().state_count;
   LocalCertificate certificate;
-  auto& [origins, records] = certificate;
-  origins.reserve(context.layout.get_local_count() + std::size_t{1});
-  for (const PieceLocation& piece : pieces.lineage) {
-    const auto lineage =
-        decode_column_piece(piece, reader.read_next().bytes, sizeof(Lineage)).reinterpret_as<Lineage>();
-    const RecordPiece stored =
-        has_records ? decode_record_piece(reader.read_next().bytes, lineage.size()) : RecordPiece{};
-    if (records.size() + stored.records.size() > UINT32_MAX)
-      throw_narrowing_error(records.size() + stored.records.size(), UINT32_MAX);
+  certificate.origins.reserve(context_.layout.get_local_count() + std::size_t{1});
+  for (const PieceLocation& piece : pieces_.lineage) {
     StateId state = to_id(piece.first_state);
-    for (std::size_t row = 0; row < lineage.size(); ++row, ++state) {
-      origins.push_back(convert_lineage(state, lineage[row], state_count));
-      origins.back().first_record = narrow_cast(records.size());
-      if (origins.back().birth == kRootBirth) ++context.progress.totals.root_count;
-      if (has_records) append_records(state, stored.get_records(row), rules, records);
+    for (const Lineage lineage :
+         decode_column_piece(piece, reader_.read_next().bytes, sizeof(Lineage)).reinterpret_as<Lineage>()) {
+      certificate.origins.push_back(convert_lineage(state++, lineage, state_count));
+      if (lineage.parent == kNoState) ++context_.progress.totals.root_count;
     }
   }
-  origins.push_back({kNoState, kRootBirth, narrow_cast(records.size())});
-  records.shrink_to_fit();
+  certificate.origins.push_back({kNoState, kRootBirth, 0});
   return certificate;
+}
+
+void CertificateReader::read_records(LocalCertificate& certificate) {
+  const RuleIndex rules(context_.task.quotient.rules);
+  LocalCertificate::Origin* origin = certificate.origins.data();
+  for (const PieceLocation& piece : pieces_.records) {
+    const RecordPiece stored = decode_record_piece(reader_.read_next().bytes, piece.row_count);
+    const std::uint32_t offset = certificate.get_record_count();
+    if (offset + stored.records.size() > UINT32_MAX)
+      throw_narrowing_error(offset + stored.records.size(), UINT32_MAX);
+    Buffer<Record>& records = certificate.record_pieces.emplace_back();
+    records.reserve(stored.records.size());
+    for (RowOffset row = 0; row < piece.row_count; ++row) {
+      origin++->first_record = narrow_cast(offset + records.size());
+      append_records(to_id(piece.first_state + row), stored.get_records(row), rules, records);
+    }
+    certificate.record_offsets.push_back(narrow_cast(offset + records.size()));
+  }
+  certificate.origins.back().first_record = certificate.get_record_count();
 }
 
 void check_root_count(const Totals& totals) {

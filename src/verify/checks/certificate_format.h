@@ -1,6 +1,7 @@
 // Format: the rules, parents, birth rounds and records of the certificate are in range and in order.
 #pragma once
 
+#include "shard/range_reader.h"
 #include "verify/context.h"
 #include "verify/kernels/output_pieces.h"
 
@@ -46,13 +47,37 @@ struct LocalCertificate {
 
   std::span<const Origin> get_origins() const { return std::span(origins).first(origins.size() - 1); }
 
-  Buffer<Origin> origins;  ///< By local index. A further one has the end of the records.
-  Buffer<Record> records;
+  std::uint32_t get_record_count() const { return record_offsets.back(); }
+
+  /// Returns the records from `first_record` to the end of its piece. Requires that it exists.
+  std::span<const Record> select_records(std::uint32_t first_record) const {
+    const std::size_t piece =
+        std::ranges::upper_bound(record_offsets, first_record) - record_offsets.begin() - 1;
+    return std::span(record_pieces[piece]).subspan(first_record - record_offsets[piece]);
+  }
+
+  Buffer<Origin> origins;                     ///< By local index. A further one has the end of the records.
+  std::vector<Buffer<Record>> record_pieces;  ///< One growing array would need twice the memory.
+  Buffer<std::uint32_t> record_offsets{0};    ///< Of each piece, and the end.
 };
 
-/// Reads `pieces`, and checks all but the order of births, which lineage.h checks, and the number of roots,
-/// which it adds to the totals. Not collective.
-LocalCertificate read_certificate(const Context& context, const OutputPieces& pieces);
+/// Reads the certificate ahead of its use. Checks all but the order of births, which lineage.h checks, and
+/// the number of roots, which it adds to the totals. No function is collective.
+class CertificateReader {
+ public:
+  CertificateReader(const Context& context, const OutputPieces& pieces);
+
+  /// Returns a certificate without records.
+  LocalCertificate read_lineage();
+
+  /// Follows read_lineage, and completes its result.
+  void read_records(LocalCertificate& certificate);
+
+ private:
+  const Context& context_;
+  const OutputPieces& pieces_;
+  RangeReader reader_;
+};
 
 /// `totals` are those of all ranks.
 void check_root_count(const Totals& totals);

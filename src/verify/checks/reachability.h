@@ -22,11 +22,6 @@ class ReachabilityCheck {
   /// progress. Has the lifetime requirements of RankService.
   ReachabilityCheck(const Context& context, Buffer<StateId> state_map, Buffer<SearchDepth> depths);
 
-  std::size_t get_memory_size() const {
-    return std::size_t{shard_.local_state_count} *
-           (1 + sizeof(StateId) + (depths_ ? sizeof(SearchDepth) : 0));
-  }
-
   // Both require a local `chunk`.
   std::span<const StateId> select_state_map(const Chunk& chunk) const {
     return state_map_.select_chunk(chunk);

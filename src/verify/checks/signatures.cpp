@@ -126,8 +126,9 @@ class SignatureCheck {
   Buffer<NodeHandle> prefetched_nodes_;
 };
 
-/// Returns, for each piece, its states and then its patch targets.
-Buffer<StateId> list_requested_states(std::span<const SignaturePiece> pieces) {
+}  // namespace
+
+ForestSelection select_ancestors(const Ancestry& ancestry, std::span<const SignaturePiece> pieces) {
   std::size_t count = 0;
   for (const SignaturePiece& piece : pieces)
     count += piece.rows.get_row_count() + piece.rows.patch_targets.size();
@@ -138,14 +139,11 @@ Buffer<StateId> list_requested_states(std::span<const SignaturePiece> pieces) {
     std::iota(states.end() - piece.rows.get_row_count(), states.end(), piece.first_state);
     states.append(piece.rows.patch_targets);
   }
-  return states;
+  return ancestry.select_states(std::move(states));
 }
 
-}  // namespace
-
-void add_signatures(const Context& context, const Ancestry& ancestry, std::span<const SignaturePiece> pieces,
-                    DistinctKeys& keys) {
-  const ForestSelection selection = ancestry.select_states(list_requested_states(pieces));
+void add_signatures(const Context& context, std::span<const SignaturePiece> pieces,
+                    const ForestSelection& selection, DistinctKeys& keys) {
   Totals& totals = context.progress.totals;
   for (std::span<const NodeHandle> handles = selection.handles; const SignaturePiece& piece : pieces) {
     const std::size_t count = piece.rows.get_row_count() + piece.rows.patch_targets.size();

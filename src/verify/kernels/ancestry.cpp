@@ -52,7 +52,8 @@ Buffer<std::uint32_t> convert_to_indexes(Buffer<StateId> states) {
 
 Ancestry::Ancestry(const Context& context, LocalCertificate certificate)
     : rules_(context.task.quotient.rules),
-      memory_size_(std::span(certificate.origins).size_bytes() + std::span(certificate.records).size_bytes()),
+      memory_size_(std::span(certificate.origins).size_bytes() +
+                   certificate.get_record_count() * sizeof(Record)),
       certificate_(std::move(certificate)),
       shared_forest_(build_shared_forest(context, certificate_)),
       lookup_(context.shard, std::bind_front(&OutputLayout::find_owner, &context.layout),
@@ -73,10 +74,15 @@ CheckedLookup::Message Ancestry::answer_request(std::span<const std::uint32_t> i
   }
   Buffer<Record> records(record_count);
   Record* end = records.data();
+  std::span<const Record> piece;
+  std::uint32_t piece_offset = 0;
   for (std::size_t request = 0; end != records.end(); ++request) {
     const std::uint32_t ahead = indexes[std::min(request + kPrefetchDistance, indexes.size() - 1)];
-    __builtin_prefetch(certificate_.records.data() + origins[ahead].first_record);
-    const Record* record = certificate_.records.data() + origins[indexes[request]].first_record;
+    __builtin_prefetch(piece.data() +
+                       std::min<std::size_t>(origins[ahead].first_record - piece_offset, piece.size()));
+    const std::uint32_t first = origins[indexes[request]].first_record;
+    if (first - piece_offset >= piece.size()) piece = certificate_.select_records(piece_offset = first);
+    const Record* record = &piece[first - piece_offset];
     for (std::uint32_t count = replies[request].record_count; count > 0; --count) *end++ = *record++;
   }
   return {CheckedLookup::Column::wrap_records(std::move(replies)),

@@ -116,7 +116,9 @@ void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<con
     if (rank != shard_.rank && !shares_arrays(shard_)) request_hashes[rank] = hash_message(messages[rank]);
     encoded[rank] = write_message({request_hashes[rank] ? 1U : 0U}, std::move(messages[rank]));
   }
-  encoded = service_.call_ranks(std::move(encoded));
+  std::optional<std::vector<Bytes>> replies = service_.try_call_ranks(std::move(encoded));
+  if (!replies) fail_after_other_rank();
+  encoded = std::move(*replies);
 
   std::vector<std::array<ByteReader, 2>> readers;
   for (Rank rank = 0; rank < messages.size(); ++rank) {

@@ -18,7 +18,7 @@ struct OwnerRange {
   StateNumber end_state;
 };
 
-/// Has the lifetime requirements of RankService. No function is collective.
+/// Has the lifetime requirements of RankService. No function is collective, and fetch_replies is thread-safe.
 class CheckedLookup {
  public:
   /// Records of `word_count` 32-bit words.

@@ -12,7 +12,7 @@ bool has_room_for_copy(const Context& context, const LocalCertificate& certifica
   constexpr std::size_t kOtherBytesPerState = 36;
   return context.shard.memory.get_spare_bytes(kOtherBytesPerState * context.shard.local_state_count) >=
          certificate.origins.size() * (sizeof(LocalCertificate::Origin) + sizeof(AncestorNode)) +
-             2 * certificate.records.size() * sizeof(Record);
+             2 * sizeof(Record) * certificate.get_record_count();
 }
 
 /// Collective. Returns the index of the first record of each chunk of the job, and the end.
@@ -37,8 +37,9 @@ std::shared_ptr<const AncestorForest> build_shared_forest(const Context& context
   const Shard& shard = context.shard;
   const StateNumber state_count = context.layout.get_shape().state_count;
   if (!shares_arrays(shard) || state_count >= kHasDistance) return nullptr;
-  const std::vector<Summary> summaries = exchange_summaries(
-      shard.communicator, {certificate.records.size(), has_room_for_copy(context, certificate) ? 0U : 1U});
+  const std::vector<Summary> summaries =
+      exchange_summaries(shard.communicator,
+                         {certificate.get_record_count(), has_room_for_copy(context, certificate) ? 0U : 1U});
   if (sum_summaries(summaries, 0) > UINT32_MAX || sum_summaries(summaries, 1) != 0) return nullptr;
 
   const Buffer<std::uint32_t> offsets = find_record_offsets(context, certificate);
@@ -59,8 +60,8 @@ std::shared_ptr<const AncestorForest> build_shared_forest(const Context& context
       forest->nodes[state] = {state, origin->birth, narrow_cast(origin->parent),
                               offset + (origin->first_record - first_record)};
     }
-    std::copy_n(certificate.records.data() + first_record, origin->first_record - first_record,
-                forest->records.data() + offset);
+    if (origin->first_record != first_record)
+      std::ranges::copy(certificate.select_records(first_record), &forest->records[offset]);
   }
   certificate = {};
 

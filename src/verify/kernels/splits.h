@@ -34,10 +34,6 @@ class Splits {
   Splits(const Context& context, std::span<const LocalCertificate::Origin> origins,
          const OutputPieces& pieces);
 
-  std::size_t get_memory_size() const {
-    return (splits_.size() + detached_splits_.size()) * sizeof(SplitCount);
-  }
-
   /// Returns the splits that are not detached of a `range` of OutputLayout::get_ranges.
   std::span<const SplitCount> select_range(const Chunk& range) const;
 
