@@ -33,7 +33,7 @@ class Sweep {
     for (bool is_last = false; !is_last;) {
       const StateId position = end_state;
       is_last = position == kNoState;
-      std::vector<PieceTask> tasks = is_last ? std::move(digest_tasks) : std::vector<PieceTask>();
+      std::vector<PieceTask> tasks = is_last ? std::exchange(digest_tasks, {}) : std::vector<PieceTask>();
       std::ranges::move(take_tasks(position), std::back_inserter(tasks));
       run_piece_tasks(context_.shard, std::move(tasks), processor);
       // Before the exchange, so that no rank saves the end of a check that fails.
