@@ -17,30 +17,38 @@ std::uint64_t hash_message(const Message& message, std::uint64_t hash = 0) {
 }
 
 /// Only a message that leaves the address space is encoded, and has a hash.
-struct MessageHeader {
-  std::uint64_t is_encoded = 0;
+struct Envelope {
+  bool is_encoded = false;
   std::uint64_t hash = 0;  ///< Of a reply and its request.
 };
 
-Bytes write_message(MessageHeader header, Message message) {
-  ByteWriter writer;
-  writer.write_value(header);
+/// The size of the first column above a bit for `is_encoded`, both columns, and the hash.
+Bytes write_message(Envelope envelope, Message message) {
   for (CheckedLookup::Column& column : message) {
-    writer.write_array(header.is_encoded != 0 ? encode_records(column.bytes, column.word_count)
-                                              : std::move(column.bytes));
+    if (envelope.is_encoded && !column.bytes.empty())
+      column.bytes = encode_records(column.bytes, column.word_count);
   }
-  return writer.take_bytes();
+  const std::array<std::uint64_t, 2> words{2 * message[0].bytes.size() + (envelope.is_encoded ? 1 : 0),
+                                           envelope.hash};
+  Bytes bytes;
+  bytes.reserve(sizeof words + message[0].bytes.size() + message[1].bytes.size());
+  bytes.append(std::as_bytes(std::span(words).first(1)));
+  for (const CheckedLookup::Column& column : message) bytes.append(column.bytes);
+  bytes.append(std::as_bytes(std::span(words).last(1)));
+  return bytes;
 }
 
-std::pair<MessageHeader, Message> read_message(ByteSpan bytes) {
+std::pair<Envelope, Message> read_message(ByteSpan bytes) {
   ByteReader reader(bytes);
-  const auto header = reader.read_value<MessageHeader>();
-  Message message;
-  for (CheckedLookup::Column& column : message) {
-    const ByteSpan stored = reader.read_bytes(reader.read_value<std::uint64_t>());
-    column.bytes = header.is_encoded != 0 ? decode_records(stored) : Bytes(stored);
-  }
-  return {header, std::move(message)};
+  const auto first_word = reader.read_value<std::uint64_t>();
+  const bool is_encoded = first_word % 2 == 1;
+  const auto read_column = [&](std::size_t size) {
+    const ByteSpan stored = reader.read_bytes(size);
+    return CheckedLookup::Column{is_encoded && size != 0 ? decode_records(stored) : Bytes(stored)};
+  };
+  Message message{read_column(first_word / 2)};
+  message[1] = read_column(reader.get_remaining().size() - sizeof(Envelope::hash));
+  return {Envelope{is_encoded, reader.read_value<std::uint64_t>()}, std::move(message)};
 }
 
 /// Returns the index of each of the ascending `states`, which must be in `ranges`.
@@ -84,15 +92,15 @@ CheckedLookup::CheckedLookup(const Shard& shard, std::function<OwnerRange(StateI
       service_(shard.communicator, std::bind_front(&CheckedLookup::answer_request, this)) {}
 
 Bytes CheckedLookup::answer_request(ByteSpan encoded) const {
-  auto [header, request] = read_message(encoded);
-  const std::uint64_t request_hash = header.is_encoded != 0 ? hash_message(request) : 0;
+  auto [envelope, request] = read_message(encoded);
+  const std::uint64_t request_hash = envelope.is_encoded ? hash_message(request) : 0;
   const auto states = std::move(request[0].bytes).reinterpret_as<StateId>();
   const auto arguments = std::move(request[1].bytes).reinterpret_as<SearchDepth>();
   if (!arguments.empty() && arguments.size() != states.size())
     throw CorruptDataError("a lookup has another number of arguments than of states");
   Message reply = answer_(find_local_indexes(ranges_, states), arguments);
-  if (header.is_encoded != 0) header.hash = hash_message(reply, request_hash);
-  return write_message(header, std::move(reply));
+  if (envelope.is_encoded) envelope.hash = hash_message(reply, request_hash);
+  return write_message(envelope, std::move(reply));
 }
 
 void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<const SearchDepth> arguments,
@@ -114,7 +122,7 @@ void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<con
   for (Rank rank = 0; rank < messages.size(); ++rank) {
     if (messages[rank][0].bytes.empty()) continue;
     if (rank != shard_.rank && !shares_arrays(shard_)) request_hashes[rank] = hash_message(messages[rank]);
-    encoded[rank] = write_message({request_hashes[rank] ? 1U : 0U}, std::move(messages[rank]));
+    encoded[rank] = write_message({request_hashes[rank].has_value()}, std::move(messages[rank]));
   }
   std::optional<std::vector<Bytes>> replies = service_.try_call_ranks(std::move(encoded));
   if (!replies) fail_after_other_rank();
@@ -122,10 +130,10 @@ void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<con
 
   std::vector<std::array<ByteReader, 2>> readers;
   for (Rank rank = 0; rank < messages.size(); ++rank) {
-    MessageHeader header;
+    Envelope envelope;
     if (!encoded[rank].empty())
-      std::tie(header, messages[rank]) = read_message(std::exchange(encoded[rank], {}));
-    if (request_hashes[rank] && header.hash != hash_message(messages[rank], *request_hashes[rank]))
+      std::tie(envelope, messages[rank]) = read_message(std::exchange(encoded[rank], {}));
+    if (request_hashes[rank] && envelope.hash != hash_message(messages[rank], *request_hashes[rank]))
       fail_check("a lookup returned other values than the owners of its states sent");
     readers.push_back({ByteReader(messages[rank][0].bytes), ByteReader(messages[rank][1].bytes)});
   }
