@@ -120,17 +120,18 @@ StateMap::StateMap(const RefineContext& context, Partition partition, BlockRecor
   const std::vector<BlockOwners> slices = plan_slices(context);
   const Bitmap is_representative = find_representatives(shard, chunk_table, slices, partition);
   Buffer<std::uint32_t> birth_rounds;
-  BlockDirectory directory(shard, chunk_table,
-                           make_directory_keys(context, std::move(partition), is_representative,
-                                               records.has_foreign_records, birth_rounds));
+  DirectoryKeys keys = make_directory_keys(context, std::move(partition), is_representative,
+                                           records.has_foreign_records, birth_rounds);
   RecordRouter router(shard, std::move(records), find_last_birth_round(context.checkpoint));
-  output_states.assign(shard.local_state_count, kNoState);
-  for (const BlockOwners& owners : slices) directory.look_up_blocks(owners, router, output_states);
-
-  for (const std::uint32_t chunk : chunk_table.get_chunks(shard.rank))
-    first_output_states.push_back(directory.get_first_output_states()[chunk]);
-  context.checkpoint.quotient.output.shape = {directory.get_first_output_states().back(),
-                                              shard.shape.symbol_count, directory.get_start_state()};
+  {  // The keys take more memory than the pieces.
+    BlockDirectory directory(shard, chunk_table, std::move(keys));
+    output_states.assign(shard.local_state_count, kNoState);
+    for (const BlockOwners& owners : slices) directory.look_up_blocks(owners, router, output_states);
+    for (const std::uint32_t chunk : chunk_table.get_chunks(shard.rank))
+      first_output_states.push_back(directory.get_first_output_states()[chunk]);
+    context.checkpoint.quotient.output.shape = {directory.get_first_output_states().back(),
+                                                shard.shape.symbol_count, directory.get_start_state()};
+  }
   write_pieces(context, is_representative, birth_rounds, router);
 }
 
