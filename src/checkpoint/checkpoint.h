@@ -65,8 +65,11 @@ struct SweepSchedule {
   std::uint32_t failed_hash_count = 0;  ///< The path hashes since the last one that gained.
   std::uint32_t closure_pause_end = 0;  ///< A round.
   std::uint32_t first_index_round = 0;
-  std::uint64_t value_count = 0;   ///< The values that all closures have raised.
-  std::uint64_t change_count = 0;  ///< The states that all sweep rounds have renumbered.
+  std::uint64_t value_count = 0;    ///< The values that all closures have raised.
+  std::uint64_t change_count = 0;   ///< The states that all sweep rounds have renumbered.
+  std::uint64_t touched_count = 0;  ///< The states that they have touched.
+  /// The values that path hashes have computed, less an allowance for the blocks of their rounds.
+  std::uint64_t wasted_value_count = 0;
 };
 
 /// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.

@@ -25,7 +25,8 @@ struct RefineOptions {
   RenumberingMode renumbering_mode = RenumberingMode::kAutomatic;
   /// Smaller inputs take index rounds from the start: on few machines, their narrow rounds cost little.
   std::uint64_t min_swept_state_count = 1U << 23;
-  /// Index rounds follow this many sweep rounds. Each adds at most one level to kMaxLineageDepth.
+  /// Index rounds follow after at most this many sweep rounds, from 1. Each adds at most one level to
+  /// kMaxLineageDepth.
   std::uint32_t max_sweep_round_count = 64;
   RegionOptions regions;
   /// The keys of a block that was born with at least this many members may be spread over all ranks.

@@ -16,7 +16,12 @@ constexpr std::uint64_t kResidentBytesPerState = 26 + 3 * sizeof(StateId);
 /// a second round after a fault.
 constexpr std::uint64_t kMinFlushedStateCount = 1U << 23;
 
-enum PushCounter { kChangeCount, kRisenCount };
+// The limits on the work of all sweep rounds, for each state. See journal/sweep-rounds.md.
+constexpr std::uint64_t kMaxTouchesPerState = 24;
+constexpr std::uint64_t kMaxWastedValuesPerState = 2;
+constexpr std::uint64_t kPathValuesPerNewBlock = 16;
+
+enum PushCounter { kChangeCount, kRisenCount, kPathValueCount };
 
 class SweepRounds {
  public:
@@ -89,6 +94,7 @@ class SweepRounds {
     recorder.start_round(JumpRule::kPathHash, hash.get_lanes());
     return hash.compute_terms(PathLimits::choose_limits(shard_, context_.options.batch_record_count),
                               [&](std::uint32_t lane, LocalIndex index, std::uint64_t value) {
+                                ++path_value_count_;
                                 if (!states_.is_alone(index))
                                   recorder.add_record(RecordKind::kAddend, states_.blocks[index],
                                                       states_.child_indexes[index]);
@@ -156,16 +162,30 @@ class SweepRounds {
     shard_.report_step({"sending changes"});
     std::vector<Summary> summaries;
     const auto exchange_messages = [&](Outbox<std::byte>& messages) {
-      summaries = exchange_with_votes(shard_, messages, {change_count, risen_count}, votes);
+      summaries = exchange_with_votes(
+          shard_, messages, {change_count, risen_count, std::exchange(path_value_count_, 0)}, votes);
     };
     graph_.get_ghosts().push_values<StateId>(states_.child_indexes, [&](Outbox<std::byte>& messages) {
       if (!has_rules_ || !schedule_.expects_closure()) return exchange_messages(messages);
       closure_.emplace(regions_, states_).send_sources_with(messages, exchange_messages);
     });
+    limit_work(sum_summaries(summaries, kPathValueCount));
     if (!has_rules_) return;
     schedule_.finish_round({totals_.new_block_count, sum_summaries(summaries, kChangeCount),
                             sum_summaries(summaries, kRisenCount)},
                            votes);
+  }
+
+  /// Makes the current round the last sweep round if these rounds do not suit the input.
+  void limit_work(std::uint64_t path_value_count) {
+    SweepSchedule& schedule = context_.checkpoint.sweep_schedule;
+    schedule.touched_count += totals_.touched_count;
+    schedule.wasted_value_count +=
+        path_value_count - std::min(path_value_count, kPathValuesPerNewBlock * totals_.new_block_count);
+    const std::uint64_t state_count = shard_.shape.state_count;
+    if (schedule.touched_count > kMaxTouchesPerState * state_count ||
+        schedule.wasted_value_count > kMaxWastedValuesPerState * state_count)
+      schedule.first_index_round = rounds_.get_round() + 1;
   }
 
   RoundSequence& rounds_;
@@ -179,6 +199,7 @@ class SweepRounds {
   bool has_rules_ = context_.options.jump_mode != JumpMode::kOff;
   RuleSchedule schedule_{context_.checkpoint, shard_.shape.state_count};
   std::optional<ClosureStep> closure_;      ///< Of the next round, if its sources have left with the changes.
+  std::uint64_t path_value_count_ = 0;      ///< Of this rank, in the current round.
   RoundTotals totals_;                      ///< Of the last round.
   Outbox<BlockMemberCount> member_counts_;  ///< Of the last round's new blocks.
 };
@@ -189,15 +210,17 @@ class SweepRounds {
 // closures.
 bool allows_sweep_round(const RefineContext& context) {
   const RefineOptions& options = context.options;
+  const std::uint32_t round = context.checkpoint.progress.round;
   return options.seed == kFirstSeed && context.shard.shape.state_count >= options.min_swept_state_count &&
-         context.checkpoint.progress.round < options.max_sweep_round_count;
+         (round == 0 || round < context.checkpoint.sweep_schedule.first_index_round);
 }
 
 Partition run_sweep_rounds(RoundSequence& rounds, absl::FunctionRef<Partition()> get_partition) {
   constexpr std::uint64_t kSweepBytesPerPatch = 16;  // The delta rows and the regions.
   const RefineContext& context = rounds.context;
   const Shard& shard = context.shard;
-  context.checkpoint.sweep_schedule.first_index_round = context.options.max_sweep_round_count;
+  if (rounds.get_round() == 0)
+    context.checkpoint.sweep_schedule.first_index_round = context.options.max_sweep_round_count;
   context.input.release_memory(
       shard, kSweepBytesPerPatch * shard.chunks.size() * context.input.get_patches_per_chunk());
   const SweepGraph graph(shard, context.input);
