@@ -17,7 +17,9 @@ constexpr std::uint64_t kIndexMemoryPerPatch = 10;
 constexpr std::uint64_t kScratchPerPatch = 16;
 /// The same for a run into a hot target, whose partition also has a sorted copy.
 constexpr std::uint64_t kScratchPerRun = 22;
-/// The log, the hash rounds, the state map and the certificate.
+/// The regions, the records, and the keys and replies of the widest sweep round.
+constexpr std::uint64_t kSweepScratchPerState = 64;
+/// The log, the state map and the certificate.
 constexpr std::uint64_t kStoragePerState = 32;
 /// The saved depths and parents, which the checkpoints name until the job ends.
 constexpr std::uint64_t kLastingSaveStoragePerState = 12;
@@ -35,6 +37,25 @@ std::uint64_t estimate_search_memory(std::uint64_t state_count, std::uint64_t pa
   constexpr std::uint64_t kMaxForestPatchesPerState = 18;
   return std::max(kMemoryPerState * state_count + kMemoryPerTwoPatches * patch_count / 2,
                   kForestMemoryPerPatch * std::min(patch_count, kMaxForestPatchesPerState * state_count));
+}
+
+/// Whether the job will run sweep rounds. It decides by the distinct targets, which are fewer than the
+/// patches.
+bool expects_sweep_rounds(const InputStatistics& input) {
+  constexpr std::uint64_t kMaxPatchesPerState = 12;
+  return input.shape.state_count >= RefineOptions().min_swept_state_count &&
+         input.patch_count <= kMaxPatchesPerState * input.shape.state_count;
+}
+
+/// The arrays of the states and of the ghosts, which cannot spill. It does not cover a jump.
+std::uint64_t estimate_sweep_memory(const InputStatistics& input) {
+  // The first patches of a row mostly repeat the targets of its neighbors. Each further one may be a ghost.
+  constexpr std::uint64_t kSharedPatchesPerState = 4;
+  const std::uint64_t state_count = input.shape.state_count;
+  const std::uint64_t id_bytes = get_id_bytes(get_id_width(state_count));
+  const std::uint64_t shared_count = std::min(input.patch_count, kSharedPatchesPerState * state_count);
+  return (14 + 5 * id_bytes) * state_count + id_bytes * shared_count +
+         (5 + 2 * id_bytes) * (input.patch_count - shared_count);
 }
 
 /// `row_bytes` is the size of one stored copy of the rows. A renumbering stores two more than the output.
@@ -69,12 +90,21 @@ ResourceEstimate estimate_for_patches(const InputStatistics& input) {
   const std::uint64_t extra_run_count = input.run_count - std::min(input.run_count, patch_count * 3 / 2);
   const std::uint64_t extra_run_bytes = kScratchPerRun * extra_run_count;
   const std::uint64_t storage_bytes = estimate_storage(state_count, input.input_bytes, input.is_permuted);
-  return {.memory_bytes = std::max(search_bytes, round_bytes),
+  std::uint64_t memory_bytes = std::max(search_bytes, round_bytes);
+  std::uint64_t scratch_bytes = input.input_bytes + kScratchPerPatch * patch_count + extra_run_bytes;
+  if (expects_sweep_rounds(input)) {
+    // The buffers of the ranks do not shrink with the input, so it needs no less than the largest unswept
+    // one.
+    const std::uint64_t min_bytes = memory_bytes / state_count * RefineOptions().min_swept_state_count;
+    memory_bytes = std::clamp(estimate_sweep_memory(input), min_bytes, memory_bytes);
+    scratch_bytes += kSweepScratchPerState * state_count;
+  }
+  return {.memory_bytes = memory_bytes,
           .storage_bytes = storage_bytes,
           .in_memory_bytes =
               input.input_bytes +
               std::max(search_bytes, round_bytes + kIndexMemoryPerPatch * patch_count + extra_run_bytes),
-          .scratch_bytes = input.input_bytes + kScratchPerPatch * patch_count + extra_run_bytes,
+          .scratch_bytes = scratch_bytes,
           .extra_storage_bytes = estimate_max_storage(input) - storage_bytes};
 }
 

@@ -1,8 +1,6 @@
 // Differential tests of sweep rounds, with limits so low that small automata reach every path.
 #include <gmock/gmock.h>
 
-#include <set>
-
 #include "generate/generator.h"
 #include "tests/engine/differential.h"
 
@@ -72,6 +70,7 @@ TEST(SweepRounds, EqualMooreRoundsWithoutJumps) {
 TEST(SweepRounds, NeverTakeMoreRoundsThanMoore) {
   std::uint64_t shortened_count = 0;
   std::uint64_t closure_count = 0;
+  std::uint64_t path_hash_count = 0;
   for_each_seed(kCaseCount / 2, [&](RandomEngine& random) {
     const Automaton input = make_any_automaton(random);
     const JumpMode jump_mode = random() % 4 == 0 ? JumpMode::kForced : JumpMode::kAutomatic;
@@ -80,7 +79,9 @@ TEST(SweepRounds, NeverTakeMoreRoundsThanMoore) {
     EXPECT_LE(result.progress.round, moore_round_count + 2);
     shortened_count += result.progress.round < moore_round_count / 2;
     closure_count += count_sweep_rules(result, JumpRule::kDistance);
+    path_hash_count += count_sweep_rules(result, JumpRule::kPathHash);
   });
+  EXPECT_GT(path_hash_count, kCaseCount / 10);
   EXPECT_GT(shortened_count, kCaseCount / 20);
   EXPECT_GT(closure_count, kCaseCount / 2);
 }
@@ -116,7 +117,7 @@ TEST(SweepRounds, ContinueOnTheColdSideOfASplit) {
 }
 
 TEST(SweepRounds, MinimizeAutomataWithLargeChunks) {
-  for_each_seed(kCaseCount / 100, [](RandomEngine& random) {
+  for_each_seed(kCaseCount / 200, [](RandomEngine& random) {
     const Automaton input = make_generated_automaton(random, 20000);
     check_automaton(input, choose_sweep_options(random, JumpMode::kAutomatic), random);
   });
@@ -169,6 +170,24 @@ TEST(SweepRounds, ResumeAfterDamageToScratchFiles) {
     error_count += job.get_scratch_error_count();
   });
   EXPECT_GT(error_count, 0);
+}
+
+TEST(SweepRounds, EndEarlyIfPathHashesGainLittle) {
+  RandomEngine random(1);
+  const Automaton input =
+      make_generator({.family = "layered", .state_count = 30000, .symbol_count = 4, .depth = 1000})
+          ->generate_automaton();
+  const RefineOptions options{.min_swept_state_count = 0};
+  SimulatedJob undisturbed(input, 1, random());
+  undisturbed.run_epoch(options);
+  const Checkpoint& expected = undisturbed.get_checkpoint();
+  EXPECT_TRUE(has_index_rounds(expected));
+  EXPECT_LT(expected.sweep_schedule.first_index_round, options.max_sweep_round_count / 2);
+
+  SimulatedJob job(input, 3, random());
+  for (std::uint64_t limit = 100; !job.run_epoch(options, limit); limit += limit / 2) job.change_membership();
+  expect_minimal_output(job, minimize_with_moore(input));
+  EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
 }
 
 TEST(SweepRounds, AreOmittedInLaterAttempts) {

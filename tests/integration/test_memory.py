@@ -122,6 +122,20 @@ def get_least_limit_mib(dfamin, path, node_count):
     return estimate["memory_bytes_per_node"] // MEBIBYTE
 
 
+@pytest.mark.compute_bound
+def test_large_rule_set_fits_60_bytes_a_state(start_small_cluster, dfamin, tmp_path):
+    path = tmp_path / "product.dfa.zst"
+    state_count = 24_000_000
+    expected = dfamin.run_json("generate", "product", "--states", state_count, "--reduction", 1.7,
+                               "--symbols", 16, "-o", path)
+    limit_mib = get_least_limit_mib(dfamin, path, 2)
+    assert 2 * limit_mib * MEBIBYTE <= 60 * state_count
+    cluster = start_small_cluster(2, limit_mib, thread_count=2)
+    status = cluster.run_json("submit", "product", path, "--wait")
+    assert status["minimal_state_count"] == expected["minimal_state_count"]
+    assert status["recoveries"] == []
+
+
 def test_jump_with_exact_depths_fits_the_least_limit(start_small_cluster, dfamin, tmp_path):
     path = tmp_path / "deep.dfa"
     depth = 50_000

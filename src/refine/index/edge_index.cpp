@@ -188,8 +188,10 @@ void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeInde
   for (EdgeIndex& edges : indexes) {
     // The unsorted runs borrow the memory of the rounds, and the index grows as they are released.
     const std::uint64_t spare_bytes = shard.memory.get_spare_bytes(used_bytes);
-    edges.build_entries(shard, input,
-                        {.unsorted_bytes = round_bytes / 2 + spare_bytes / 2, .index_bytes = spare_bytes});
+    edges.build_entries(
+        shard, input,
+        {.unsorted_bytes = std::min(round_bytes / 2, shard.memory.budget_bytes / 4) + spare_bytes / 2,
+         .index_bytes = spare_bytes});
     used_bytes += edges.get_memory_bytes();
   }
 }

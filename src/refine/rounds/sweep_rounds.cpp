@@ -18,7 +18,7 @@ constexpr std::uint64_t kMinFlushedStateCount = 1U << 23;
 
 // The limits on the work of all sweep rounds, for each state. See journal/sweep-rounds.md.
 constexpr std::uint64_t kMaxTouchesPerState = 24;
-constexpr std::uint64_t kMaxWastedValuesPerState = 2;
+constexpr std::uint64_t kMaxWastedValuesPerState = 1;
 constexpr std::uint64_t kPathValuesPerNewBlock = 16;
 
 enum PushCounter { kChangeCount, kRisenCount, kPathValueCount };

@@ -4,7 +4,8 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 static_assert(StateFingerprint::kMaxBatchSize <= KeyCombiner::kMaxBatchSize);
-constexpr std::uint32_t kMaxPageKeyCount = 1U << 20;
+/// Larger pages combine more keys, but leave the cache (journal/sweep-rounds.md).
+constexpr std::uint32_t kMaxPageKeyCount = 1U << 17;
 constexpr std::size_t kStatesPerPageKey = 4;
 
 /// Depends on the state count, and not on the width of the engine, so that both widths number equally.
