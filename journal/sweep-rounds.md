@@ -1,0 +1,73 @@
+# Sweep rounds: one split for two kinds of round
+
+## Problem
+Rule sets took 300 to 1,050 rounds on the edge index, and 128 bytes a state. Closures and path hashes need only tens of rounds, which can be forward
+sweeps. Those rounds still need keys, a split, dense numbers and a log, and deep inputs still need the index.
+
+All figures are from `traffic-benchmark` on a loaded machine, for 9 million states unless noted. Trust the counts more than the times.
+
+## One split, not two
+| option | verdict |
+| --- | --- |
+| a new split for sweeps: slices that are answered at once, with relative numbers | Rejected on paper. A huge block still needs all its slices before its retained subblock is known, and in the first rounds most keys are such. |
+| keep the pipeline, and let each array between two steps spill (`SpillStore`) | Chosen. It writes about twice the scratch bytes of the first option, which is less than the rows that the sweeps read. |
+
+The two kinds differ by one flag (`moves_remainders`) and by the holder lists. Sweeps use the index's 128-bit sums: 64 bits would fail a split into 2^31
+subblocks with a probability of about 12%. On four small inputs and one thread, index rounds took the time of 0.4.0 within the noise of 20%.
+
+With a budget of 46 bytes a state on 2 ranks, the heap of the sweep rounds peaked at 45 (`product`) and 44 (an independent generator).
+
+## What a split sends and logs
+64 ranks, in bytes a state, before the records were elected and before the codec used bit planes.
+
+| | `product` | `ids` |
+| --- | ---: | ---: |
+| touched states; keys (counts) | 6.8; 3.6 | 5.0; 3.4 |
+| keys whose states keep their block (count) | 1.9 | 1.6 |
+| fingerprints | 17.8 | 25.1 |
+| block, size, radius and dictionary index of the keys | 9.8 | 9.4 |
+| replies | 5.9 | 8.3 |
+| sizes of new blocks | 0.5 | 0.5 |
+| log: updates; records | 8.5; 10.5 | 9.3; 11.4 |
+
+Keys that cross the network are sorted by block. Its gain alone was not measured; the estimate is 3 bytes a key.
+
+Not built:
+- **Fingerprints of 48 bits in light blocks** would save 4 bytes. A repeat of 1,000 splits blocks into 1,000 parts, which at 2^31 states fails 1% of the attempts.
+- **Logging child indexes in place of blocks** would save about 6 stored bytes, but a replay would take two exchanges for each level of the lineage.
+- **A radius relative to the key's** would save about 1.5 bytes.
+
+## The size of a page of keys
+`product` on 6 ranks, with the variants running side by side.
+
+| keys a page | sweep, ns a state | split, ns | bytes |
+| --- | ---: | ---: | ---: |
+| 2^20 | 455 | 635 | 17.0 |
+| **2^17** | 389 | 607 | 18.4 |
+| 2^15 | 354 | 722 | 21.4 |
+| 2^16, and the receiver sorts without combining first | 351 | 702 | 19.6 |
+
+## When to leave the sweeps
+With only the limit of 64 rounds, `layered` (8.4 million states, 4 symbols, depth 3,000) took 238 processor seconds against 49 in 0.4.0. The first guess
+was that remainders which never move make every round touch every state. That was wrong: its rounds touch 3%. The time went into path hashes on random
+functions, each of which reads most states, and gains just enough to count as a success.
+
+A rule on the growth of the block count cannot tell that input from the narrow last rounds of a rule set, or from a very redundant one. So the rule counts
+work: the values of a path hash beyond 16 for each new block of its round are *wasted*.
+
+| input | wasted values a state | touches a state |
+| --- | ---: | ---: |
+| 13 products of real rule sets with counters | at most 0.25 | 2 to 5 |
+| `mixed`, 400,000 states, depth 3,000 | 0.79 after 63 rounds | 3 |
+| `layered`, 400,000 states, depth 300 | 1.68 after 22 rounds | under 1 |
+
+The sweeps end once that exceeds 1, or the touches exceed 24. So any input loses at most the regions, 64 sweeps, 25 keys a state, the closures' own bound,
+and one path hash beyond those limits.
+
+## Commits
+A cut is committed by a later split, so a fault repeats up to two rounds. Waiting for each commit would add a storage round trip and up to two operations
+to every round. That is done only where a rank has 2^23 states, and a round takes seconds anyway.
+
+## What does not fit
+Index rounds peaked at 58 bytes a state under a budget of 46 (`mixed`, 8.4 million states, `--jumps off`): 16 are the difference array, which narrow rounds
+could replace by a sorted list of terms. A distance jump holds 90 to 120. Skipping a jump for lack of memory would make the numbering depend on the memory.
