@@ -55,12 +55,14 @@ struct PathLimits {
     constexpr std::uint64_t kResidentBytesPerState = 52;
     constexpr std::uint64_t kBytesPerLookup = 80;
     constexpr std::uint64_t kMaxGatheredCount = 1U << 18;  // About as slow as an exchange.
+    // The smallest batch of a job has a 40th of the states, and a 16th of the nodes are sampled.
+    constexpr std::size_t kDoubledBatchCount = 4;
     constexpr std::size_t kMinCount = 1U << 14;
     const std::size_t min_count = shard.local_state_count / 8 + kMinCount;
     const std::size_t spare_count =
         shard.memory.get_spare_bytes(kResidentBytesPerState * shard.local_state_count) / kBytesPerLookup;
     return {std::min(std::max(spare_count, min_count), batch_record_count),
-            std::min(min_count, batch_record_count),
+            std::min(min_count, kDoubledBatchCount * batch_record_count),
             std::min<std::uint64_t>(shard.shape.state_count / shard.rank_count / 8 + kMinCount,
                                     kMaxGatheredCount)};
   }

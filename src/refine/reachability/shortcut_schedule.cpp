@@ -41,6 +41,7 @@ class ShortcutSchedule {
   void finish_search() {
     if (!run_steps_until_slow(std::max(estimate_shortcut_cost() / kCostPerInitialStep, kRateInterval)))
       return;
+    context_.input.release_buffers();
     const bool is_compressible = row_cost_ == 1;
     shard_.report_step({"choosing parents"});
     graph_ = build_parent_graph(context_, search_.get_edges(), is_compressible);
