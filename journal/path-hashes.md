@@ -29,6 +29,9 @@ plus estimates for the sweeps, lanes and keys in exchanges. Runs ended at round 
 - The flag for a remainder and the closure values gain the votes nothing, so neither crosses the network.
 - Pauses from round 8 look best here, but `generate product` needs its hashes of rounds 7, 10 and 13. So a pause waits for two failed hashes.
 
+**Failed.** A union of rule sets and counters takes 29 rounds, because its pause starts while closures still split 8% of the states in three rounds. Skipping the first pause
+above 4% gave it 27, but took two products with word counters from 20 and 26 rounds to 32 and 81.
+
 **Wrong guess.** The values that a closure raises for each change should tell whether closures are worth keeping. They do not: that ratio is under 1 in
 most rounds of the generators, where closures save hundreds of rounds, and 5 to 9 on a threshold counter, where they save none.
 

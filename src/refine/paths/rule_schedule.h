@@ -1,4 +1,4 @@
-// Which equation each sweep round solves. See "The schedule" in docs/algorithm.md.
+// Which equation each sweep round solves. See "The schedule" in docs/paths.md.
 #pragma once
 
 #include "checkpoint/checkpoint.h"
