@@ -136,14 +136,35 @@ struct Arguments {
   Rank rank_count = 16;
   RefineOptions options;
   bool lists_rounds = false;
+  std::size_t sort_memory_mib = 0;
   std::uint64_t memory_bytes_per_state = 0;  ///< 0 for no limit.
   std::string scratch_directory;
 };
 
+/// Unlike store_parts, sorts scattered rows as an uploader does.
+StoredInput upload_parts(SegmentStore& store, std::span<const Part> parts, const ReadOptions& options) {
+  StoredInput input{{parts[0].shape}};
+  for (const Part& part : parts) {
+    read_input_segments(part, options, [&](InputSegment segment) {
+      const SegmentSummary& summary = segment.summary;
+      input.automaton.rows.push_back({store.put_segment(std::move(segment.content), Retention::kInput).get(),
+                                      summary.range.first_state, summary.range.get_end_state(),
+                                      summary.piece_count, summary.permuted_piece_count});
+      input.checksum += summary.checksum;
+    });
+  }
+  return input;
+}
+
 nlohmann::json measure_job(const Arguments& arguments) {
   const Rank rank_count = arguments.rank_count;
   MemoryStore store(/*is_remote=*/true);
-  const StoredInput input = store_parts(store, open_parts(arguments.paths), {rank_count});
+  const std::vector<Part> parts = open_parts(arguments.paths);
+  const StoredInput input =
+      arguments.sort_memory_mib == 0
+          ? store_parts(store, parts, {rank_count})
+          : upload_parts(store, parts,
+                         {.thread_count = rank_count, .sort_memory_bytes = arguments.sort_memory_mib << 20});
   const Placement placement(input.automaton.shape, rank_count);
   std::vector<CountingRank::TrafficLog> logs(rank_count);
   RefineOptions options = arguments.options;
@@ -210,6 +231,8 @@ int run_command(int argc, char** argv) {
   app.add_option("--min-swept-states", arguments.options.min_swept_state_count,
                  "Smaller inputs get no sweep rounds");
   app.add_option("--spread-keys", arguments.options.spread_key_count, "See RefineOptions::spread_key_count");
+  app.add_option("--sort-memory-mib", arguments.sort_memory_mib,
+                 "Sorts scattered rows in windows of this size, as an uploader");
   app.add_flag("--by-round", arguments.lists_rounds, "List the steps of each round");
   CLI::Option* scratch_option =
       app.add_option("--scratch", arguments.scratch_directory, "Gets the subdirectory traffic-scratch");

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "automaton/renumbering.h"
+#include "rows/renumbering_costs.h"
 
 namespace dfamin {
 namespace {
@@ -108,6 +109,14 @@ ResourceEstimate estimate_for_patches(const InputStatistics& input) {
           .extra_storage_bytes = estimate_max_storage(input) - storage_bytes};
 }
 
+/// With more patches than this in the user's numbering, the job renumbers the states.
+std::uint64_t bound_copied_patch_count(const InputStatistics& input) {
+  const auto sampled_count = static_cast<double>(input.patch_count + input.extra_patch_count);
+  const double bound = kSortedPatchCost * sampled_count +
+                       kRenumberingCostPerRow * static_cast<double>(input.shape.state_count);
+  return std::min(static_cast<std::uint64_t>(bound), input.shape.state_count * input.shape.symbol_count);
+}
+
 }  // namespace
 
 ResourceEstimate estimate_resources(const InputStatistics& input) {
@@ -115,7 +124,7 @@ ResourceEstimate estimate_resources(const InputStatistics& input) {
   if (input.extra_patch_count == 0) return estimate;
   // The job decides from another sample than the uploader, so it may keep the numbering of a permuted input.
   InputStatistics copy = input;
-  copy.patch_count += input.extra_patch_count;
+  copy.patch_count = bound_copied_patch_count(input);
   copy.input_bytes = estimate_max_row_bytes(copy);
   copy.is_permuted = false;
   const ResourceEstimate ordered = estimate_for_patches(copy);

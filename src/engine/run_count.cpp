@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 #include "refine/index/edge_runs.h"
-#include "rows/row_set.h"
+#include "rows/row_order.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -29,20 +29,23 @@ std::uint64_t count_entries(const PackedRows& packed) {
   return sets.size() <= kMaxSetCountPerPiece ? run_count : symbol_count;
 }
 
-/// Without a reference, a row has a patch for each distinct target of each symbol mask.
-std::uint64_t count_patches_without_references(const PackedRows& packed) {
-  DenseRows rows;
-  unpack_rows(packed, rows);
-  std::uint64_t patch_count = 0;
-  for (auto row = rows.targets.begin(); row != rows.targets.end(); row += rows.symbol_count) {
-    for (std::uint32_t symbol = 0; symbol < rows.symbol_count; symbol += kSymbolsPerMask) {
-      const auto first = row + symbol;
-      const auto last = row + std::min(symbol + kSymbolsPerMask, rows.symbol_count);
-      std::sort(first, last);
-      patch_count += std::unique(first, last) - first;
-    }
-  }
-  return patch_count;
+/// Estimates count_entries from the first rows of `packed`, by their entries for each patch.
+std::uint64_t estimate_entry_count(PackedRows packed) {
+  constexpr std::size_t kMaxRowCount = 4096;
+  const std::uint64_t patch_count = packed.patch_offsets.back();
+  const std::size_t row_count = std::min(packed.get_row_count(), kMaxRowCount);
+  packed.labels.resize(row_count);
+  packed.references.resize(row_count);
+  return count_entries(packed) * patch_count / packed.patch_offsets[row_count];
+}
+
+/// Returns the patches that `set` would have if each row had only the neighbors of a sample.
+std::uint64_t count_sparse_patches(const RowSet& set) {
+  RowIndexes sample;
+  for (std::uint32_t row = 0; row < set.get_row_count(); row += kSampleSpacing) sample.push_back(row);
+  PackedRows packed;
+  pack_rows(set.rows, sample, packed);
+  return packed.patch_targets.size() * set.get_row_count() / sample.size();
 }
 
 /// Estimates the sum of `count_in_piece` over the pieces of `segment` from a sample of them.
@@ -67,16 +70,16 @@ std::uint64_t estimate_piece_sum(ByteSpan segment, const auto& count_in_piece) {
 std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape) {
   RowSetCodec codec(shape);
   return estimate_piece_sum(
-      segment, [&](const Piece& piece) { return count_entries(codec.decode_piece(piece).rows); });
+      segment, [&](const Piece& piece) { return estimate_entry_count(codec.decode_piece(piece).rows); });
 }
 
 std::uint64_t estimate_extra_patch_count(ByteSpan segment, const Shape& shape) {
   RowSetCodec codec(shape);
   return estimate_piece_sum(segment, [&](const Piece& piece) -> std::uint64_t {
     if (!is_permuted_piece(piece.encoded.bytes)) return 0;
-    const PackedRows& packed = codec.decode_piece(piece).rows;
-    const std::uint64_t patch_count = packed.patch_targets.size();
-    return std::max(count_patches_without_references(packed), patch_count) - patch_count;
+    const PackedRowSet& packed = codec.decode_piece(piece);
+    const std::uint64_t patch_count = packed.rows.patch_targets.size();
+    return std::max(count_sparse_patches(codec.unpack_piece(packed)), patch_count) - patch_count;
   });
 }
 

@@ -102,14 +102,9 @@ std::vector<LoadedPiece> InputRows::take_pieces() {
 }
 
 const DenseRows& InputRows::unpack_chunk(const Chunk& chunk) {
-  for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
-    if (first_state == chunk.first_state) {
-      unpack_rows(rows, dense_chunk_);
-      return;
-    }
-    unpack_rows(rows, dense_piece_);
-    dense_chunk_.labels.append(dense_piece_.labels);
-    dense_chunk_.targets.append(dense_piece_.targets);
+  dense_chunk_.resize_rows(0, symbol_count_);
+  for_each_piece(chunk, [&](StateId, const PackedRows& rows) {
+    append_unpacked_rows(rows, rows.patch_targets, dense_chunk_);
   });
   return dense_chunk_;
 }

@@ -59,10 +59,9 @@ class InputRows {
   /// The result is valid until the next call.
   const DenseRows& unpack_chunk(const Chunk& chunk);
 
-  /// Frees the last decoded chunk, which takes over a MiB.
+  /// Frees the last decoded chunk, which takes up to 8 MiB.
   void release_buffers() {
     packed_piece_ = {};
-    dense_piece_ = {};
     dense_chunk_ = {};
   }
 
@@ -96,7 +95,6 @@ class InputRows {
   std::uint64_t patches_per_chunk_ = 1;
   absl::flat_hash_map<StateId, std::vector<LoadedPiece>> pieces_;  ///< By the first state of their chunk.
   PackedRows packed_piece_;
-  DenseRows dense_piece_;
   DenseRows dense_chunk_;
 };
 

@@ -139,7 +139,6 @@ InternalInput store_rows(const Context& context, SortedRange range, const StateM
   const std::size_t row_count = range.pieces.get_row_count();
   InternalInput internal{{shard.shape}};
   DatasetWriter writer(shard.store, Retention::kScratch);
-  Buffer<StateId> table;
   StateId start_state = shard.shape.start_state;
   if (internal_states != nullptr) internal_states->map_states({&start_state, 1});
   internal.automaton.shape.start_state = start_state;
@@ -156,8 +155,7 @@ InternalInput store_rows(const Context& context, SortedRange range, const StateM
     if (internal_states != nullptr) map_arrays(*internal_states, targets);
     for (PackedRows& piece : pieces) {
       const PackedRows rows = std::exchange(piece, {});
-      unpack_table(rows, table);
-      internal.checksum += checksum_table(state, rows.symbol_count, table);
+      internal.checksum += checksum_packed_rows(list_states(state, rows.get_row_count()), rows);
       writer.add_piece(state, rows.get_row_count(), encode_rows(rows, shard.profile.compresses_segments));
       state += rows.get_row_count();
     }

@@ -61,7 +61,7 @@ void PieceQueue::visit_rows(std::size_t max_row_count, RowVisitor visit) const {
         visit(set);
         set.clear_rows();
       }
-      set.append_rows(codec.unpack_piece(piece));
+      set.append_rows(codec.decode_piece(piece));
     }
   };
   visit_block(ByteSpan(first_block_).subspan(taken_bytes_));

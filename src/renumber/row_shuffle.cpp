@@ -1,8 +1,5 @@
 #include "renumber/row_shuffle.h"
 
-#include "rows/row_codec.h"
-#include "rows/row_selection.h"
-
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
 
@@ -45,37 +42,28 @@ void RowShuffle::add_rows(const RowSet& set, std::span<const RowIndexes> buckets
 }
 
 void RowShuffle::add_pieces(std::span<const Piece> pieces, const Splitters& splitters) {
-  // A piece that an uploader has sorted falls into few buckets, and most rows keep their patches there. The
-  // rows of smaller selections compress only together with those of other pieces.
-  constexpr std::size_t kMaxSelectionsPerPiece = 32;
+  // A piece that an uploader has sorted falls into few buckets, so it is sent at once. The rows of smaller
+  // selections compress only together with those of other pieces.
+  constexpr std::size_t kMinRowsPerSelection = 128;
   RowSetCodec codec(shard_.shape);
-  PackedRowSet selection;
-  RowSet other_rows(shard_.shape.symbol_count);
-  std::vector<RowIndexes> other_buckets(splitters.get_bucket_count());
-  // Only the pages that are used become resident.
-  other_rows.reserve_rows(count_rows(pieces));
-  for (const Piece& piece : pieces) {
-    const PackedRowSet& packed = codec.decode_piece(piece);
-    const RowSet& set = codec.unpack_piece(packed);
-    const std::vector<RowIndexes> buckets = splitters.assign_buckets(set);
-    for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
-      const RowIndexes& rows = buckets[bucket];
-      if (rows.size() > codec.get_max_row_count() / kMaxSelectionsPerPiece &&
-          is_permuted_piece(piece.encoded.bytes) && compose_rows(packed.rows, rows, selection.rows)) {
-        selection.states.clear();
-        for (const std::uint32_t row : rows) selection.states.push_back(set.states[row]);
-        write_piece(narrow_cast(bucket), rows.size(),
-                    encode_permuted_piece(selection, !shard_.profile.shares_memory),
-                    messages_[bucket_ranks_[bucket]]);
-        continue;
-      }
-      for (const std::uint32_t row : rows) {
-        other_buckets[bucket].push_back(narrow_cast(other_rows.get_row_count()));
-        other_rows.append_row(set, row);
-      }
+  RowSet rows(shard_.shape.symbol_count);
+  std::vector<RowIndexes> waiting_buckets(splitters.get_bucket_count());
+  for (; !pieces.empty(); pieces = pieces.subspan(1)) {
+    const Piece& piece = pieces[0];
+    const std::uint32_t first_row = narrow_cast(rows.get_row_count());
+    if (first_row > 0) rows.reserve_rows(first_row + count_rows(pieces));
+    rows.append_rows(codec.decode_piece(piece));
+    const std::vector<RowIndexes> buckets = splitters.assign_buckets(rows, first_row);
+    const std::size_t selection_count = buckets.size() - std::ranges::count_if(buckets, &RowIndexes::empty);
+    if (is_permuted_piece(piece.encoded.bytes) && selection_count * kMinRowsPerSelection <= piece.row_count) {
+      add_rows(rows, buckets);
+      rows.truncate_rows(first_row);
+      continue;
     }
+    for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket)
+      waiting_buckets[bucket].append(buckets[bucket]);
   }
-  add_rows(other_rows, other_buckets);
+  add_rows(rows, waiting_buckets);
 }
 
 bool RowShuffle::exchange_rows(bool has_more) {

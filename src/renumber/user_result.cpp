@@ -175,7 +175,6 @@ class OutputTranslator {
     user_output_states_.map_states(targets);
     Buffer<StateId> positions;
     StateNumber end_state = kStateNumberLimit;
-    DenseRows piece_rows;
     for (std::span<const StateId> remaining = targets; const PieceTask& task : tasks) {
       std::span<const StateId> states = task.get_column<StateId>(kStates);
       // Adjacent tasks have adjacent positions, so they share pieces.
@@ -185,9 +184,9 @@ class OutputTranslator {
       }
       for (const TaskPiece& piece : task.pieces) {
         if (rows_.get_row_count() >= context_.batch_row_count) flush_rows(positions);
-        unpack_rows(*piece.rows, remaining, piece_rows);
-        rows_.append_rows(states.first(piece_rows.get_row_count()), piece_rows);
-        states = states.subspan(piece_rows.get_row_count());
+        append_unpacked_rows(*piece.rows, remaining, rows_.rows);
+        rows_.states.append(states.first(piece.rows->get_row_count()));
+        states = states.subspan(piece.rows->get_row_count());
         remaining = remaining.subspan(piece.rows->patch_targets.size());
       }
     }

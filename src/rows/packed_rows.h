@@ -52,10 +52,15 @@ void list_symbol_sets(const PackedRows& rows, Buffer<SymbolSet>& sets);
 
 /// `compress` is the form of encode_rows whose size is to be minimized.
 void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress = true);
+/// Packs the rows at `indexes`, in that order.
+void pack_rows(const DenseRows& rows, std::span<const RowOffset> indexes, PackedRows& packed,
+               bool compress = true);
 
 /// Expands `packed`, with `patch_values[i]` in place of `packed.patch_targets[i]`. This applies a function
 /// to every target at the cost of one evaluation per patch.
 void unpack_rows(const PackedRows& packed, std::span<const StateId> patch_values, DenseRows& rows);
+/// Like unpack_rows, but appends to `rows`.
+void append_unpacked_rows(const PackedRows& packed, std::span<const StateId> patch_values, DenseRows& rows);
 
 inline void unpack_rows(const PackedRows& packed, DenseRows& rows) {
   unpack_rows(packed, packed.patch_targets, rows);

@@ -120,7 +120,7 @@ class PieceSorter {
       rows_.append_rows(list_states(first_state, row_count), piece.rows);
     } else {
       rows_.append_rows(
-          RowSetCodec(part_.shape).unpack_piece({first_state, row_count, {.bytes = piece.encoded}}));
+          RowSetCodec(part_.shape).decode_piece({first_state, row_count, {.bytes = piece.encoded}}));
     }
     pieces_.push_back({piece.range, piece.checksum});
   }

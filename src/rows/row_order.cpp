@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "base/sort.h"
+#include "rows/renumbering_costs.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "rows/row_order.cpp"
@@ -96,10 +97,6 @@ void PackedSize::add_piece(const PackedRows& rows) {
 
 bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count,
                            double min_gain_ratio) {
-  // The unit is the refinement's cost of one patch. See journal/renumbering.md.
-  constexpr double kLineCost = 2;
-  constexpr double kRenumberingCostPerRow = 4.5;
-  constexpr double kSortedPatchCost = 1.25;
   const auto patch_count = static_cast<double>(unsorted.patch_count);
   const double cost = patch_count + kLineCost * static_cast<double>(unsorted.line_count);
   const double saved_share =
@@ -197,10 +194,10 @@ Splitters Splitters::divide_sample(RowOrder order, const RowSet& sample, std::si
   return splitters;
 }
 
-std::vector<RowIndexes> Splitters::assign_buckets(const RowSet& set) const {
+std::vector<RowIndexes> Splitters::assign_buckets(const RowSet& set, std::uint32_t first_row) const {
   std::vector<RowIndexes> buckets(get_bucket_count());
   const RowIndexes bound_rows = list_indexes(bounds.get_row_count());
-  for (std::uint32_t row = 0, bucket = 0; row < set.get_row_count(); ++row) {
+  for (std::uint32_t row = first_row, bucket = 0; row < set.get_row_count(); ++row) {
     const auto is_lower_bound = [&](std::uint32_t bound) { return !order.is_less(set, row, bounds, bound); };
     // Rows that an uploader has sorted mostly share the bucket of their predecessor.
     if ((bucket > 0 && !is_lower_bound(bucket - 1)) || (bucket < bound_rows.size() && is_lower_bound(bucket)))

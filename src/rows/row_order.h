@@ -64,8 +64,8 @@ struct Splitters {
 
   std::size_t get_bucket_count() const { return bounds.get_row_count() + 1; }
 
-  /// Returns the ascending indexes of the rows of each bucket.
-  std::vector<RowIndexes> assign_buckets(const RowSet& set) const;
+  /// Returns the ascending indexes of the rows of each bucket, from `first_row` on.
+  std::vector<RowIndexes> assign_buckets(const RowSet& set, std::uint32_t first_row = 0) const;
 
   RowOrder order;
   RowSet bounds;  ///< The least row of each bucket but the first.

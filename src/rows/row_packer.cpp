@@ -88,13 +88,15 @@ HWY_INLINE void hash_targets(const std::uint32_t* targets, std::uint32_t count, 
 template <RowWidth kWidth>
 class RowPacker {
  public:
-  RowPacker(const DenseRows& rows, std::uint32_t max_patch_count, PackedRows& packed)
+  RowPacker(const DenseRows& rows, const RowOffset* indexes, std::uint32_t max_patch_count,
+            PackedRows& packed)
       : targets_(rows.targets),
+        indexes_(indexes),
         symbol_count_(rows.symbol_count),
         max_patch_count_(max_patch_count),
-        slot_bits_(std::min(get_bit_width(rows.get_row_count()) + 3, kMaxBandSlotBits)),
+        slot_bits_(std::min(get_bit_width(packed.get_row_count()) + 3, kMaxBandSlotBits)),
         packed_(packed),
-        fingerprints_(hwy::AllocateAligned<Fingerprints>((rows.get_row_count() + 1) * get_mask_count())),
+        fingerprints_(hwy::AllocateAligned<Fingerprints>((packed.get_row_count() + 1) * get_mask_count())),
         band_rows_(std::size_t{1} << slot_bits_, 0),
         sets_(packed) {
     if (!fingerprints_) throw std::bad_alloc();
@@ -128,7 +130,9 @@ class RowPacker {
   std::uint32_t get_band_count() const {
     return kWidth == RowWidth::kPartialMask ? std::min(symbol_count_, kBandCount) : kBandCount;
   }
-  const StateId* get_row(std::size_t row) const { return targets_.data() + row * get_symbol_count(); }
+  const StateId* get_row(std::size_t row) const {
+    return targets_.data() + (indexes_ == nullptr ? row : indexes_[row]) * get_symbol_count();
+  }
   Fingerprints* get_fingerprints(std::size_t row) const { return &fingerprints_[row * get_mask_count()]; }
   Search& get_search(std::uint32_t row) { return searches_[row % searches_.size()]; }
 
@@ -249,6 +253,7 @@ class RowPacker {
   }
 
   std::span<const StateId> targets_;
+  const RowOffset* indexes_;
   std::uint32_t symbol_count_;
   std::uint32_t max_patch_count_;  ///< A row that needs more becomes literal.
   unsigned slot_bits_;
@@ -261,18 +266,20 @@ class RowPacker {
 };
 
 template <RowWidth kWidth>
-HWY_FLATTEN void run_packer(const DenseRows& rows, std::uint32_t max_patch_count, PackedRows& packed) {
-  RowPacker<kWidth>(rows, max_patch_count, packed).pack_all_rows();
+HWY_FLATTEN void run_packer(const DenseRows& rows, const RowOffset* indexes, std::uint32_t max_patch_count,
+                            PackedRows& packed) {
+  RowPacker<kWidth>(rows, indexes, max_patch_count, packed).pack_all_rows();
 }
 
 }  // namespace
 
-void find_patches(const DenseRows& rows, std::uint32_t max_patch_count, PackedRows& packed) {
+void find_patches(const DenseRows& rows, const RowOffset* indexes, std::uint32_t max_patch_count,
+                  PackedRows& packed) {
   if (rows.symbol_count < kSymbolsPerMask)
-    return run_packer<RowWidth::kPartialMask>(rows, max_patch_count, packed);
+    return run_packer<RowWidth::kPartialMask>(rows, indexes, max_patch_count, packed);
   if (rows.symbol_count == kSymbolsPerMask)
-    return run_packer<RowWidth::kFullMask>(rows, max_patch_count, packed);
-  run_packer<RowWidth::kSeveralMasks>(rows, max_patch_count, packed);
+    return run_packer<RowWidth::kFullMask>(rows, indexes, max_patch_count, packed);
+  run_packer<RowWidth::kSeveralMasks>(rows, indexes, max_patch_count, packed);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE
@@ -283,18 +290,33 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 HWY_EXPORT(find_patches);
 
-void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress) {
-  assert(rows.get_row_count() <= 1U << kMaxChunkBits);
+namespace {
+
+/// Requires the labels of `packed`. If `indexes` is null, it has all `rows`.
+void pack_targets(const DenseRows& rows, const RowOffset* indexes, PackedRows& packed, bool compress) {
+  assert(packed.get_row_count() <= 1U << kMaxChunkBits);
   packed.symbol_count = rows.symbol_count;
-  packed.labels.clear();
-  packed.labels.append(rows.labels);
-  packed.references.resize(rows.get_row_count());
-  packed.patch_offsets.assign(rows.get_row_count() + 1, 0);
+  packed.references.resize(packed.get_row_count());
+  packed.patch_offsets.assign(packed.get_row_count() + 1, 0);
   // With this many patches, a row and its symbol sets take about as many bytes as a literal row.
   const std::uint32_t max_patch_count = compress ? 7 * rows.symbol_count / 8 : rows.symbol_count / 2;
-  HWY_DYNAMIC_DISPATCH(find_patches)(rows, max_patch_count, packed);
+  HWY_DYNAMIC_DISPATCH(find_patches)(rows, indexes, max_patch_count, packed);
   packed.patch_targets.resize(packed.patch_offsets.back());
   packed.patch_symbols.resize(packed.patch_offsets.back());
+}
+
+}  // namespace
+
+void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress) {
+  packed.labels.clear();
+  packed.labels.append(rows.labels);
+  pack_targets(rows, nullptr, packed, compress);
+}
+
+void pack_rows(const DenseRows& rows, std::span<const RowOffset> indexes, PackedRows& packed, bool compress) {
+  packed.labels.resize(indexes.size());
+  std::ranges::transform(indexes, packed.labels.begin(), [&](RowOffset row) { return rows.labels[row]; });
+  pack_targets(rows, indexes.data(), packed, compress);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,7 +1,5 @@
 #include "rows/row_selection.h"
 
-#include <numeric>
-
 #include "rows/symbol_set_table.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -125,15 +123,6 @@ class RowComposer {
 
 }  // namespace
 
-void keep_rows(DenseRows& rows, std::span<const RowOffset> selected) {
-  for (std::size_t row = 0; row < selected.size(); ++row) {
-    if (selected[row] == row) continue;
-    rows.labels[row] = rows.labels[selected[row]];
-    std::copy_n(rows.get_row(selected[row]).data(), rows.symbol_count, rows.get_row(row).data());
-  }
-  rows.resize_rows(selected.size(), rows.symbol_count);
-}
-
 bool compose_rows(const PackedRows& source, std::span<const RowOffset> selected, PackedRows& packed) {
   packed.symbol_count = source.symbol_count;
   if (selected.size() < source.get_row_count())
@@ -146,8 +135,7 @@ void select_rows(const PackedRows& source, std::span<const RowOffset> selected, 
   if (compose_rows(source, selected, packed)) return;
   DenseRows rows;
   unpack_rows(source, rows);
-  keep_rows(rows, selected);
-  pack_rows(rows, packed);
+  pack_rows(rows, selected, packed);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -5,9 +5,6 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Removes all rows but those at the ascending offsets `selected`.
-void keep_rows(DenseRows& rows, std::span<const RowOffset> selected);
-
 /// Sets `packed` to the rows of `source` at the ascending offsets `selected`, without a search: a row whose
 /// reference is not selected inherits its patches. Returns false, and leaves `packed` invalid, if that would
 /// add so many patches that pack_rows pays.

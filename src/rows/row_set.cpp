@@ -41,7 +41,7 @@ void require_below(const Piece& piece, std::string_view name, std::span<const St
 void RowSet::reserve_rows(std::size_t row_count) {
   states.reserve(row_count);
   rows.labels.reserve(row_count);
-  rows.targets.reserve(row_count * rows.symbol_count);
+  rows.targets.reserve(row_count * rows.symbol_count + kRowPadding);
 }
 
 void RowSet::append_row(const RowSet& source, std::size_t row) {
@@ -56,9 +56,14 @@ void RowSet::append_rows(std::span<const StateId> new_states, const DenseRows& n
   rows.targets.append(new_rows.targets);
 }
 
-void RowSet::clear_rows() {
-  states.clear();
-  rows.resize_rows(0, rows.symbol_count);
+void RowSet::append_rows(const PackedRowSet& source) {
+  states.append(source.states);
+  append_unpacked_rows(source.rows, source.rows.patch_targets, rows);
+}
+
+void RowSet::truncate_rows(std::size_t row_count) {
+  states.resize(row_count);
+  rows.resize_rows(row_count, rows.symbol_count);
 }
 
 Buffer<StateId> list_states(StateNumber first, std::size_t count) {
@@ -94,20 +99,10 @@ std::vector<std::span<const std::uint32_t>> RowSetCodec::split_into_pieces(
 }
 
 const PackedRowSet& RowSetCodec::pack_piece(const RowSet& set, std::span<const std::uint32_t> indexes) {
-  constexpr std::size_t kPrefetchDistance = 8;
-  dense_.rows.resize_rows(indexes.size(), shape_.symbol_count);
   packed_.states.resize(indexes.size());
-  for (std::size_t row = 0; row < indexes.size(); ++row) {
-    const std::uint32_t later_index = indexes[std::min(row + kPrefetchDistance, indexes.size() - 1)];
-    set.rows.prefetch_row(later_index);
-    __builtin_prefetch(&set.states[later_index]);
-    __builtin_prefetch(&set.rows.labels[later_index]);
-    packed_.states[row] = set.states[indexes[row]];
-    dense_.rows.labels[row] = set.rows.labels[indexes[row]];
-    std::ranges::copy(set.rows.get_row(indexes[row]), dense_.rows.get_row(row).data());
-  }
+  std::ranges::transform(indexes, packed_.states.begin(), [&](std::uint32_t row) { return set.states[row]; });
   packed_.window_count = window_count_;
-  pack_rows(dense_.rows, packed_.rows, compress_);
+  pack_rows(set.rows, indexes, packed_.rows, compress_);
   return packed_;
 }
 

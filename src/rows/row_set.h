@@ -10,6 +10,12 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
+struct PackedRowSet {
+  Buffer<StateId> states;
+  PackedRows rows;
+  std::uint32_t window_count = 1;  ///< Of the dataset. See automaton/output_windows.h.
+};
+
 struct RowSet {
   explicit RowSet(std::uint32_t symbol_count = 0) : rows{symbol_count} {}
 
@@ -19,17 +25,13 @@ struct RowSet {
   void append_row(const RowSet& source, std::size_t row);
   void append_rows(std::span<const StateId> new_states, const DenseRows& new_rows);
   void append_rows(const RowSet& source) { append_rows(source.states, source.rows); }
-  /// Keeps the memory.
-  void clear_rows();
+  void append_rows(const PackedRowSet& source);
+  // Both keep the memory.
+  void truncate_rows(std::size_t row_count);
+  void clear_rows() { truncate_rows(0); }
 
   Buffer<StateId> states;
   DenseRows rows;
-};
-
-struct PackedRowSet {
-  Buffer<StateId> states;
-  PackedRows rows;
-  std::uint32_t window_count = 1;  ///< Of the dataset. See automaton/output_windows.h.
 };
 
 /// Offsets of rows in a RowSet.

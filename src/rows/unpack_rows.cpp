@@ -82,11 +82,18 @@ HWY_EXPORT(apply_patches);
 HWY_EXPORT(visit_batches);
 
 void unpack_rows(const PackedRows& packed, std::span<const StateId> patch_values, DenseRows& rows) {
+  rows.resize_rows(0, packed.symbol_count);
+  append_unpacked_rows(packed, patch_values, rows);
+}
+
+void append_unpacked_rows(const PackedRows& packed, std::span<const StateId> patch_values, DenseRows& rows) {
   assert(patch_values.size() >= packed.patch_symbols.size());
-  rows.targets.reserve(packed.get_row_count() * packed.symbol_count + kRowPadding);
-  rows.resize_rows(packed.get_row_count(), packed.symbol_count);
-  std::copy(packed.labels.begin(), packed.labels.end(), rows.labels.begin());
-  HWY_DYNAMIC_DISPATCH(apply_patches)(packed, patch_values.data(), /*has_labels=*/false, rows.targets.data());
+  const std::size_t first_target = rows.targets.size();
+  rows.targets.resize(first_target + packed.get_row_count() * packed.symbol_count + kRowPadding);
+  HWY_DYNAMIC_DISPATCH(apply_patches)
+  (packed, patch_values.data(), /*has_labels=*/false, &rows.targets[first_target]);
+  rows.labels.append(packed.labels);
+  rows.resize_rows(rows.labels.size(), packed.symbol_count);
 }
 
 void unpack_table(const PackedRows& packed, Buffer<StateId>& table) {

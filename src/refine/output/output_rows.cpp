@@ -38,14 +38,9 @@ void select_output_rows(const PieceTask& task, PackedRows& packed) {
       find_representatives(task.get_column<StateId>(kOutputStates), get_first_output_state(task));
   if (task.pieces.size() == 1) return select_rows(*task.pieces[0].rows, selected, packed);
   DenseRows rows{task.pieces[0].rows->symbol_count};
-  DenseRows piece_rows;
-  for (const TaskPiece& piece : task.pieces) {
-    unpack_rows(*piece.rows, piece_rows);
-    rows.labels.append(piece_rows.labels);
-    rows.targets.append(piece_rows.targets);
-  }
-  keep_rows(rows, selected);
-  pack_rows(rows, packed);
+  for (const TaskPiece& piece : task.pieces)
+    append_unpacked_rows(*piece.rows, piece.rows->patch_targets, rows);
+  pack_rows(rows, selected, packed);
 }
 
 /// Turns batches of tasks into output rows.
