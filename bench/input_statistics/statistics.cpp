@@ -13,7 +13,7 @@
 namespace dfamin {
 namespace {
 
-constexpr StateId kChunkSize = StateId{1} << kMaxChunkBits;
+constexpr StateId kChunkSize = 4096;
 
 std::uint32_t count_chunks(const RowSource& source) {
   return (source.shape.state_count - 1) / kChunkSize + 1;

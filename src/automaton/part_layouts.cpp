@@ -4,6 +4,7 @@
 
 #include "automaton/part_stream.h"
 #include "automaton/stored_numbers.h"
+#include "base/machine.h"
 
 namespace dfamin {
 
@@ -19,8 +20,18 @@ void reject_target(const Part& part, StateNumber state, std::uint32_t symbol, St
 
 unsigned limit_thread_count(const Part& part, unsigned thread_count) {
   constexpr std::uint64_t kMinTransitionsPerThread = 1 << 18;
-  return std::min<std::uint64_t>(thread_count, 1 + std::uint64_t{part.range.row_count} *
-                                                       part.shape.symbol_count / kMinTransitionsPerThread);
+  constexpr std::uint64_t kMemoryDivisor = 16;
+  const std::uint64_t useful_count =
+      std::min<std::uint64_t>(thread_count, 1 + std::uint64_t{part.range.row_count} *
+                                                    part.shape.symbol_count / kMinTransitionsPerThread);
+  if (useful_count <= 2) return useful_count;
+  // A thread has two chunks in the layout of the file in its queue, and works on two tables.
+  const std::size_t file_row_size = part.format.layout == PartLayout::kTable
+                                        ? get_row_size(part)
+                                        : get_edge_record_size(part) * part.shape.symbol_count;
+  const std::uint64_t thread_bytes = 2 * (file_row_size + get_row_size(part)) << get_chunk_bits(part.shape);
+  return std::clamp<std::uint64_t>(get_available_memory_bytes() / kMemoryDivisor / thread_bytes, 2,
+                                   useful_count);
 }
 
 void validate_table_size(const Part& part, std::uint64_t size, bool is_truncated) {

@@ -14,7 +14,8 @@ namespace dfamin {
 void validate_table_size(const Part& part, std::uint64_t size, bool is_truncated);
 void validate_edge_list_size(const Part& part, std::uint64_t size, bool is_truncated);
 
-/// Returns `thread_count`, or less if `part` is too small to repay starting that many threads.
+/// Returns `thread_count`, or less if `part` is too small to repay starting that many threads, or if they
+/// would take over a 16th of the available memory.
 unsigned limit_thread_count(const Part& part, unsigned thread_count);
 
 /// Returns the states of `part` from `state` up to the next multiple of 2^`bits`.

@@ -140,7 +140,7 @@ TEST(AdmissionTest, RequiresDiskForTheScratchFilesOfAnOrderedCopy) {
   constexpr std::uint64_t kStateCount = 30'000'000;
   InputStatistics input{{kStateCount, 64}, 3 * kStateCount, 12 * kStateCount, /*is_permuted=*/true};
   EXPECT_NO_THROW(admit_job(estimate_resources(input), make_view(1), 8 * kGibibyte));
-  input.extra_patch_count = 20 * kStateCount;
+  input.extra_patch_count = 12 * kStateCount;  // A copy may then have 23 patches a row.
   EXPECT_THROW(admit_job(estimate_resources(input), make_view(1), 16 * kGibibyte), JobRefusedError);
   EXPECT_NO_THROW(admit_job(estimate_resources(input), make_view(1), 24 * kGibibyte));
 }
