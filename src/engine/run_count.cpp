@@ -9,6 +9,9 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
+constexpr std::size_t kMaxSampledRowCount = 4096;
+constexpr std::size_t kIncompressibleTransitionBytes = 3;
+
 /// The index numbers a limited number of symbol sets. A run of any other takes an entry for each symbol.
 std::uint64_t count_entries(const PackedRows& packed) {
   // A piece with more sets than this has random ones, which exhaust any limit.
@@ -31,9 +34,8 @@ std::uint64_t count_entries(const PackedRows& packed) {
 
 /// Estimates count_entries from the first rows of `packed`, by their entries for each patch.
 std::uint64_t estimate_entry_count(PackedRows packed) {
-  constexpr std::size_t kMaxRowCount = 4096;
   const std::uint64_t patch_count = packed.patch_offsets.back();
-  const std::size_t row_count = std::min(packed.get_row_count(), kMaxRowCount);
+  const std::size_t row_count = std::min(packed.get_row_count(), kMaxSampledRowCount);
   packed.labels.resize(row_count);
   packed.references.resize(row_count);
   return count_entries(packed) * patch_count / packed.patch_offsets[row_count];
@@ -69,8 +71,14 @@ std::uint64_t estimate_piece_sum(ByteSpan segment, const auto& count_in_piece) {
 
 std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape) {
   RowSetCodec codec(shape);
-  return estimate_piece_sum(
-      segment, [&](const Piece& piece) { return estimate_entry_count(codec.decode_piece(piece).rows); });
+  return estimate_piece_sum(segment, [&](const Piece& piece) {
+    // Such a piece has an entry for almost every transition, and a segment has too few to sample them.
+    const std::uint64_t transition_count = piece.row_count * shape.symbol_count;
+    if (piece.row_count > kMaxSampledRowCount &&
+        piece.encoded.bytes.size() >= kIncompressibleTransitionBytes * transition_count)
+      return transition_count;
+    return estimate_entry_count(codec.decode_piece(piece).rows);
+  });
 }
 
 std::uint64_t estimate_extra_patch_count(ByteSpan segment, const Shape& shape) {

@@ -16,7 +16,7 @@ namespace {
 
 /// Smaller rows gain little: a permuted row needs 8 bytes for its state and one new target, and more in a
 /// window that has a small share of all states.
-constexpr std::size_t kMinSortedBytesPerRow = 32;
+constexpr std::size_t kMinSortedBytesPerRow = 24;
 /// The compression is judged by the mean of this many pieces, or of fewer with this many rows.
 constexpr std::size_t kJudgedRowCount = 1 << 15;
 constexpr std::size_t kJudgedPieceCount = 8;
