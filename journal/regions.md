@@ -44,7 +44,8 @@ Parent sources fix that for four exchanges. Rounds and their exchanges on 2 rank
 | in every narrow closure after a failed hash | 12 / 98 | 10 / 69 | 10 / 76 | 10 / 76 | 34 / 273 | 13.2 / 88.8 |
 | **only directly after a failed narrow hash** | 11 / 90 | 10 / 69 | 10 / 76 | 10 / 71 | 34 / 248 | 13.1 / 86.7 |
 
-An input that they do not help loses five exchanges for each failed hash.
+An input that they do not help loses five exchanges for each failed hash. B was not used to choose among these. At 6 million states, with the rule counts that it has
+at 500 million and at 2 billion, it fell from 18 and 17 rounds to 13.
 
 ## What failed
 
