@@ -5,7 +5,7 @@ A sweep round splits by a closure or a path hash, so the verifier needs the solu
 16 bytes a state each. A rule set has 10 to 15 such rounds, and a stored byte costs about 0.24 s of a 60 s job.
 
 All figures are per input state, from `traffic-benchmark` with 64 ranks on three inputs of 9 million states:
-`generate product`, the second workload generator, and `generate ids`, in this order.
+`generate product`, the second workload generator, and `generate ids`, in this order. They precede the bit-plane coding of `encode_records`.
 
 ## The format
 | option | why it was chosen or not |
@@ -37,7 +37,7 @@ Not built:
   cost about as much. Only the free cases are pruned: a last round without a split, addends of singletons, distances of length 0, and path values that nobody reads.
 
 ## The numbering
-It took 7 exchanges and 2 gathers, with hash tables for the distinct blocks of each slice. It now takes 4 exchanges and 1 gather, records included:
+It took 8 exchanges and 2 gathers, with hash tables for the distinct blocks of each slice. It now takes 4 exchanges and 1 gather, records included:
 - A proposal names a chunk in place of a state, because a chunk has one owner.
 - Each rank sends the counts of its chunks to all ranks, within the lookups. That replaces the scan, at under 0.1 bytes a state on 800 ranks (computed).
 - The start state travels in two summaries.
