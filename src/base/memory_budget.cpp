@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <exception>
 #include <new>
+#include <vector>
 
+#include "base/buffer.h"
 #include "base/machine.h"
 #include "base/units.h"
 
@@ -132,8 +134,18 @@ JobThreadScope::~JobThreadScope() {
 
 bool can_refuse_allocation() { return is_job_thread && std::uncaught_exceptions() == 0; }
 
-void purge_idle_memory() {
-  if (job_thread_count == 0 && !has_recent_job.exchange(false)) process_budget.purge_free_memory();
+void purge_idle_memory(std::uint64_t warm_bytes) {
+  constexpr std::size_t kBlockBytes = 4 << 20;
+  constexpr std::size_t kPageBytes = 4096;
+  if (job_thread_count != 0 || has_recent_job.exchange(false)) return;
+  // The allocator takes these from the freed memory first, and the purge spares them.
+  std::vector<Bytes> blocks;
+  while (blocks.size() * kBlockBytes < warm_bytes) {
+    volatile std::byte* block = blocks.emplace_back(kBlockBytes).data();
+    for (std::size_t offset = 0; offset < kBlockBytes; offset += kPageBytes) block[offset] = std::byte{0};
+    if (job_thread_count != 0) return;
+  }
+  process_budget.purge_free_memory();
 }
 
 void require_memory(std::uint64_t size) {

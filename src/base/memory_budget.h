@@ -106,8 +106,8 @@ bool can_refuse_allocation();
 
 /// Purges the process's freed memory, unless a JobThreadScope has existed since the previous call. A virtual
 /// machine pauses while its host takes pages back, and all nodes of a job would wait for each such pause. See
-/// journal/machine-pauses.md.
-void purge_idle_memory();
+/// journal/machine-pauses.md. Leaves `warm_bytes` of freed memory resident, and touches them if necessary.
+void purge_idle_memory(std::uint64_t warm_bytes = 0);
 
 /// For a thread that allocates `size` bytes at the request of a peer. Throws std::bad_alloc if some thread
 /// has a JobThreadScope and the allocation would exceed kNodeMemoryPercent.

@@ -50,7 +50,8 @@ void run_node(const std::string& config_file) {
 
   NodeConfig config = load_node_config(config_file);
   configure_node_memory(config.memory_limit_bytes);
-  const PeriodicTask idle_purge("purging idle memory", std::chrono::seconds(30), purge_idle_memory);
+  const PeriodicTask idle_purge("purging idle memory", std::chrono::seconds(30),
+                                [warm_bytes = config.warm_memory_bytes] { purge_idle_memory(warm_bytes); });
   const File lock = lock_node_directories(config);
   while (run_services(config, stop_signals)) continue;
 }

@@ -42,6 +42,9 @@ void read_resources(TomlReader& reader, NodeConfig& config) {
   config.memory_limit_bytes = std::uint64_t{reader.read_value("memory_limit_mib", 0U)} << kMebibyteShift;
   if (config.memory_limit_bytes == 0)
     config.memory_limit_bytes = get_available_memory_bytes() / config.nodes_per_host;
+  config.warm_memory_bytes = std::uint64_t{reader.read_value("warm_memory_mib", 0U)} << kMebibyteShift;
+  if (config.warm_memory_bytes > config.memory_limit_bytes / 2)
+    reader.reject_key("warm_memory_mib", "must be at most half of memory_limit_mib");
   config.disk_reserve_bytes =
       std::uint64_t{reader.read_count("disk_reserve_mib", config.disk_reserve_bytes >> kMebibyteShift, 0)}
       << kMebibyteShift;
@@ -156,6 +159,8 @@ void save_node_config(const NodeConfig& config, const fs::path& file) {
   table.insert("zone", config.zone);
   table.insert("threads", config.thread_count);
   table.insert("memory_limit_mib", static_cast<std::int64_t>(config.memory_limit_bytes >> kMebibyteShift));
+  if (config.warm_memory_bytes != 0)
+    table.insert("warm_memory_mib", static_cast<std::int64_t>(config.warm_memory_bytes >> kMebibyteShift));
   table.insert("nodes_per_host", config.nodes_per_host);
   table.insert("data_directory", config.data_directory.string());
   table.insert("runtime_directory", config.runtime_directory.string());

@@ -59,6 +59,10 @@ struct NodeConfig {
   unsigned thread_count = 0;
   /// Loading replaces 0 by the machine's (or cgroup's) whole memory divided by `nodes_per_host`.
   std::uint64_t memory_limit_bytes = 0;
+  /// The heap that an idle node keeps resident, so that a job does not wait for its first touches. It is 0 by
+  /// default, because that memory is lost to the page cache and to other programs. Set it on virtual machines
+  /// that run nothing else. See journal/warm-memory.md.
+  std::uint64_t warm_memory_bytes = 0;
   unsigned nodes_per_host = 1;
 
   /// All durable state. The cluster module owns the subdirectories cluster/ and etcd/.

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
-from local_cluster import read_process_bytes
+from local_cluster import read_process_bytes, wait_until
 
 MEBIBYTE = 1 << 20
 PARTS_TARGET = "/v1/jobs/job/parts?job_id=0"
@@ -80,3 +80,15 @@ def test_malformed_bodies_stay_within_the_memory_limit(start_small_cluster, smal
                                  [b"[" * (64 << 10)] * 200)
         assert {response.status for response in responses} == {400}
     assert read_process_bytes(cluster.get_process_id(0), "VmHWM") <= 128 * MEBIBYTE
+
+
+def test_idle_node_keeps_warm_memory_that_a_job_reuses(start_small_cluster, small_input):
+    cluster = start_small_cluster(1, 512)
+    assert read_process_bytes(cluster.get_process_id(0), "VmRSS") < 200 * MEBIBYTE
+    cluster.stop_nodes()
+    [config_file] = cluster.directory.glob("node-*/node.toml")
+    config_file.write_text(f"warm_memory_mib = 200\n{config_file.read_text()}")
+    cluster.start_nodes()
+    wait_until(lambda: read_process_bytes(cluster.get_process_id(0), "VmRSS") >= 200 * MEBIBYTE)
+    assert cluster.run_json("submit", "job", small_input, "--wait")["state"] == "complete"
+    assert 200 * MEBIBYTE <= read_process_bytes(cluster.get_process_id(0), "VmRSS") < 300 * MEBIBYTE

@@ -1,0 +1,18 @@
+# Warm memory
+
+## Problem
+A virtual machine's host supplies a page when the guest first touches it. In a job of 20 million states of `product` on 4 local nodes of 2 threads, clearing fresh pages
+was the largest entry of the profile: 8.5% of the nodes' processor time, or 3.8 ns for each of 3.4 GB. On 100 machines it cost about 2 ns a byte, at a peak of 250 to 340 bytes a state.
+Freed memory is already reused ([machine-pauses.md](machine-pauses.md)), so the cost is that of the peak.
+
+## Options
+| option | verdict |
+| --- | --- |
+| slice and spill as under a low limit | Slices cost exchanges, and a scratch file touches as much fresh page cache. |
+| touch the heap during the upload | The slowest nodes, which decide the time, have no idle core then. |
+| **touch it while the node is idle** | Costs the job nothing. |
+
+`warm_memory_mib` is 0 by default: an idle node that holds a gigabyte would surprise the operator of a shared machine, and the parts need page cache.
+The periodic purge allocates that much, touches it, purges the rest and frees it, so the allocator needs no notion of a floor.
+
+## Measurement
