@@ -9,6 +9,13 @@
 
 namespace dfamin {
 
+/// Whether `get_value` returns 0 for all of [`first`, `end`). It has no early exit, so that it vectorizes.
+bool are_zeros(std::size_t first, std::size_t end, auto get_value) {
+  decltype(get_value(first)) bits = 0;
+  for (std::size_t position = first; position < end; ++position) bits |= get_value(position);
+  return bits == 0;
+}
+
 /// Consecutive nonzero elements.
 struct SparseBatch {
   static constexpr std::size_t kCapacity = 256;
@@ -22,15 +29,18 @@ class SparseEncoder {
  public:
   /// Sets the elements [`first`, `end`) to `get_value(position)`. Requires that they follow all earlier ones.
   void add_values(std::uint32_t first, std::uint32_t end, auto get_value) {
+    bool follows_zeros = false;
     for (std::size_t position = first; position < end;) {
       std::size_t size = batch_.size;
-      for (const std::size_t limit = std::min<std::size_t>(end, position + SparseBatch::kCapacity - size);
-           position < limit; ++position) {
+      const std::size_t limit = std::min<std::size_t>(end, position + SparseBatch::kCapacity - size);
+      if (follows_zeros && are_zeros(position, limit, get_value)) position = limit;
+      for (; position < limit; ++position) {
         const std::uint64_t value = get_value(position);
         batch_.positions[size] = static_cast<std::uint32_t>(position);
         batch_.values[size] = value;
         size += value != 0 ? 1 : 0;
       }
+      follows_zeros = size == batch_.size;
       batch_.size = size;
       if (size >= SparseBatch::kCapacity * 3 / 4) write_batch();
     }

@@ -156,6 +156,27 @@ TEST(SweepGraph, SplitsChunksWithManyPatchesIntoParts) {
   check_graph(input, 2);
 }
 
+TEST(SweepGraph, FindsTheChunksThatANonzeroValueAffects) {
+  const Automaton input = make_generator({.family = "ids", .state_count = 50000})->generate_automaton();
+  std::atomic<std::size_t> skipped_count = 0;
+  run_on_swept_ranks(input, 3, [&](const Shard& shard, const SweepGraph& graph) {
+    for (Slot slot = 0; slot < graph.get_slot_count(); slot += 997) {
+      Buffer<std::uint8_t> values(graph.get_slot_count(), 0);
+      values[slot] = 1;
+      const Bitmap is_affected = graph.find_affected_chunks<std::uint8_t>(values);
+      for (std::size_t index = 0; index < shard.chunks.size(); ++index) {
+        if (is_affected.test_bit(index)) continue;
+        ++skipped_count;
+        const Chunk& chunk = shard.chunks[index];
+        const std::span targets(input.rows.get_row(chunk.first_state).data(),
+                                chunk.state_count * input.shape.symbol_count);
+        ASSERT_EQ(std::ranges::count(targets, graph.get_ghosts().get_state(slot)), 0);
+      }
+    }
+  });
+  EXPECT_GT(skipped_count, 500);
+}
+
 TEST(SweepGraph, SpillsRowsAndSlicesMessagesIfMemoryIsShort) {
   const TemporaryDirectory directory;
   ScratchSpace space(directory.get_path() / "scratch");

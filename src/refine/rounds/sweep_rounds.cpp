@@ -119,8 +119,12 @@ class SweepRounds {
   RoundKeys sweep_rows(auto get_term) {
     const FingerprintCoefficients& coefficients = splitter_.coefficients;
     std::array<StateFingerprint, StateFingerprint::kMaxBatchSize> touched;
+    const Bitmap is_affected = graph_.find_affected_chunks<StateId>(states_.child_indexes);
     for (const Chunk& chunk : shard_.chunks) {
       shard_.report_step({"sweep", chunk.first_index, shard_.local_state_count});
+      if (!is_affected.test_bit(chunk.first_index >> shard_.chunk_bits) &&
+          are_zeros(chunk.first_index, std::size_t{chunk.first_index} + chunk.state_count, get_term))
+        continue;
       const std::span flags(&states_.flags[chunk.first_index], chunk.state_count);
       if (std::ranges::all_of(flags, [](std::uint8_t flag_set) { return (flag_set & kIsAlone) != 0; }))
         continue;

@@ -35,7 +35,10 @@ class IndexList {
       const std::uint32_t run_first = std::exchange(first, std::min(run->end, end));
       const Index base = run->base;
       if (run->offset_lag == kRange) {
-        visit(run_first, first, [=](std::size_t position) -> Index { return base + get_low_bits(position); });
+        visit(run_first, first,
+              [offset = std::size_t{Index(base + run_first)} - run_first](std::size_t position) {
+                return offset + position;
+              });
       } else {
         visit(run_first, first,
               [=, offsets = offsets_.data(), lag = run->offset_lag](std::size_t position) -> Index {

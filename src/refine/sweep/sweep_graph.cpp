@@ -91,12 +91,14 @@ SweepGraph::SweepGraph(const Shard& shard, InputRows& input, ScannedInput&& scan
     std::uint32_t row_count = 0;
     const auto convert_piece = [&](const PackedRows& rows) {
       scanned.slots.find_slots(rows.patch_targets, patch_slots);
+      target_pages_.add_targets(patch_slots);
       builder.convert_piece(rows, patch_slots, row_count, store_part);
       row_count += narrow_cast(rows.get_row_count());
     };
     std::ranges::for_each(pieces, convert_piece);
     if (pieces.empty())
       input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) { convert_piece(rows); });
+    target_pages_.finish_chunk(row_count);
   }
   input.release_buffers();
 }

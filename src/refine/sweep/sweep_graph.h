@@ -3,6 +3,7 @@
 #include "refine/input_rows.h"
 #include "refine/sweep/ghosts.h"
 #include "refine/sweep/row_sums.h"
+#include "refine/sweep/target_pages.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -45,6 +46,12 @@ class SweepGraph {
     return sums;
   }
 
+  /// Returns a bit for each of Shard::chunks. If it is clear, the value of each target of that chunk is 0.
+  template <std::unsigned_integral Value>
+  Bitmap find_affected_chunks(std::span<const Value> values) const {
+    return target_pages_.find_affected_chunks(values);
+  }
+
   /// Returns the targets on `symbol`.
   std::span<const Slot> find_targets(const Chunk& chunk, std::uint32_t symbol) const;
 
@@ -80,7 +87,9 @@ class SweepGraph {
   void for_each_part(const Chunk& chunk, absl::FunctionRef<void(const DeltaRows&)> visit) const;
 
   /// The size of the rows that are in memory, and of the ghosts.
-  std::uint64_t get_memory_bytes() const { return row_memory_bytes_ + ghosts_.get_memory_bytes(); }
+  std::uint64_t get_memory_bytes() const {
+    return row_memory_bytes_ + target_pages_.get_memory_bytes() + ghosts_.get_memory_bytes();
+  }
 
  private:
   /// The bytes of DeltaRows, in one of two places.
@@ -108,6 +117,7 @@ class SweepGraph {
 
   const Shard& shard_;
   Ghosts ghosts_;
+  TargetPages target_pages_{ghosts_.get_slot_count()};
   std::vector<std::vector<StoredPart>> chunk_parts_;
   std::uint64_t row_memory_bytes_ = 0;
 
