@@ -31,6 +31,20 @@ overloaded, so that times varied by up to 1.6 times. A and B are the `ids` of tw
 
 The construction now keeps the decoded rows between its two passes if a quarter of the memory holds them. The load hid that gain; it is one decoding.
 
+### Scattered targets
+The second generator's `chain` has 6.2 patches a state into targets all over the automaton, and its sums took half of a job. The first kernel kept two 128-bit
+products for each removal, up to 2 MB a part, and the long loop hid few cache misses. It now keeps the removed value and the set, multiplies their difference,
+and prefetches the values. Both changes together, with 2 ranks and both programs side by side:
+
+| ns a state, before and after | sums of 64 bits | of 128 bits | predecessor counts |
+| --- | --- | --- | --- |
+| `chain` | 132, 41 | 227, 55 | 160, 74 |
+| A | 10.1, 7.5 | 14.3, 12.0 | 9.6, 10.2 |
+
+### Narrow rounds
+On 100 machines, rounds 12 to 31 of B added 30 blocks each, but their sweeps took 46 ms of processor time and 190 ms of wall time. A sweep now skips the chunks whose
+pages of slots have no change. **That gain is not measured:** no input of 9 million states has such a tail, and A, B, `product`, `literal` and `chain` took the same time as before.
+
 ## Ghosts
 Distinct targets of each chunk, in an 800th of 2 billion states at two or three positions. A rank has at most that many ghosts.
 

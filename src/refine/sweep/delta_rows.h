@@ -18,6 +18,12 @@ using Slot = std::uint32_t;
 /// Say how a patch changes the set of distinct targets, if the patches of a row are applied in order.
 enum PatchFlag : std::uint8_t { kAddsTarget = 1, kDropsTarget = 2 };
 
+/// In a loop that is at `slots[index]`, prefetches the element of `values` that it will need soon.
+inline void prefetch_element(const auto* values, std::span<const Slot> slots, std::size_t index) {
+  constexpr std::size_t kDistance = 48;
+  __builtin_prefetch(values + slots[std::min(index + kDistance, slots.size() - 1)]);
+}
+
 /// Consecutive rows of one chunk, as a view of their bytes.
 struct DeltaRows {
   static constexpr unsigned kFlagBits = 2;

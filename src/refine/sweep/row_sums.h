@@ -19,7 +19,7 @@ class RowSummer {
     sums_.resize(1 + rows.first_row + rows.references.size());
     if (rows.first_row == 0)
       sums_[0] = std::accumulate(coefficients.begin(), coefficients.end(), Sum{}) * values[0];
-    compute_terms(rows, coefficients, values);
+    resolve_removals(rows, coefficients, values);
     for (std::size_t row = 0, patch = 0; row < rows.references.size(); row += kBatchRowCount)
       patch += sum_batch(rows, row, patch, values);
     return std::span<const Sum>(sums_).subspan(1);
@@ -28,22 +28,25 @@ class RowSummer {
  private:
   static constexpr std::size_t kBatchRowCount = 256;  ///< Its prefix sums fit the first-level cache.
 
-  struct Term {
-    Sum weight;
-    Sum removed;
+  /// Smaller than its product, so that the removals of a part fit the second-level cache.
+  template <typename Value>
+  struct Removal {
+    Value value;
+    std::uint32_t set;
   };
 
   template <typename Value>
-  void compute_terms(const DeltaRows& rows, std::span<const Sum> coefficients, const Value* values) {
+  void resolve_removals(const DeltaRows& rows, std::span<const Sum> coefficients, const Value* values) {
     weights_.assign(rows.sets.size(), 0);
     for (std::size_t set = 0; set < rows.sets.size(); ++set) {
       for_each_bit(rows.sets[set].mask, rows.sets[set].first_symbol,
                    [&](std::size_t symbol) { weights_[set] += coefficients[symbol]; });
     }
-    terms_.resize(rows.removed_targets.size());
+    removals_.resize(rows.removed_targets.size() * sizeof(Removal<Value>));
+    auto* removals = reinterpret_cast<Removal<Value>*>(removals_.data());
     for (std::size_t removal = 0; removal < rows.removed_targets.size(); ++removal) {
-      const Sum weight = weights_[rows.removed_sets[removal]];
-      terms_[removal] = {weight, weight * values[rows.removed_targets[removal]]};
+      prefetch_element(values, rows.removed_targets, removal);
+      removals[removal] = {values[rows.removed_targets[removal]], rows.removed_sets[removal]};
     }
   }
 
@@ -55,15 +58,18 @@ class RowSummer {
         rows.patch_counts.subspan(first_row, std::min(kBatchRowCount, rows.patch_counts.size() - first_row));
     const std::size_t patch_count = std::accumulate(patch_counts.begin(), patch_counts.end(), 0U);
     prefixes_.resize(patch_count + 1);
-    const Term* terms = terms_.data();
-    const std::uint16_t* removals = rows.removals.data() + first_patch;
-    const Slot* targets = rows.targets.data() + first_patch;
+    const auto* removals = reinterpret_cast<const Removal<Value>*>(removals_.data());
+    const Sum* weights = weights_.data();
+    const std::uint16_t* removal_indexes = rows.removals.data();
+    const std::span targets = rows.targets;
     Sum* prefixes = prefixes_.data();
     Sum total = prefixes[0] = 0;
 #pragma GCC unroll 4
-    for (std::size_t patch = 0; patch < patch_count; ++patch) {
-      const Term& term = terms[removals[patch]];
-      prefixes[patch + 1] = total += term.weight * values[targets[patch]] - term.removed;
+    for (std::size_t index = 0; index < patch_count; ++index) {
+      const std::size_t patch = first_patch + index;
+      prefetch_element(values, targets, patch);
+      const Removal<Value> removal = removals[removal_indexes[patch]];
+      prefixes[index + 1] = total += weights[removal.set] * (Sum{values[targets[patch]]} - removal.value);
     }
     const std::uint16_t* references = rows.references.data() + first_row;
     const Sum* all_sums = sums_.data();
@@ -79,7 +85,7 @@ class RowSummer {
   }
 
   Buffer<Sum> weights_;  ///< By set.
-  Buffer<Term> terms_;   ///< By removal.
+  Bytes removals_;       ///< An array of Removal.
   Buffer<Sum> prefixes_;
   Buffer<Sum> sums_;  ///< Of the base row, and then by row.
 };

@@ -189,6 +189,7 @@ Buffer<std::uint32_t> SweepGraph::count_predecessors() const {
       drop_counts.assign(rows.removed_targets.size(), 0);
       std::uint32_t size = 0;
       for (std::size_t patch = 0; patch < rows.targets.size(); ++patch) {
+        prefetch_element(counts.data(), rows.targets, patch);
         size += size_changes[patch];
         counts[rows.targets[patch]] += select_value(rows.has_flag(patch, kAddsTarget), size, 0);
         drop_counts[rows.removals[patch]] += select_value(rows.has_flag(patch, kDropsTarget), size, 0);
