@@ -16,3 +16,11 @@ Freed memory is already reused ([machine-pauses.md](machine-pauses.md)), so the 
 The periodic purge allocates that much, touches it, purges the rest and frees it, so the allocator needs no notion of a floor.
 
 ## Measurement
+The same local job, one run each on an overloaded machine, with equal digests. The two programs also differ in other commits, so only the share is comparable.
+
+| `warm_memory_mib` | clearing pages, as a share of the job's processor time | peak resident size of a node |
+| ---: | ---: | ---: |
+| 0 | 8.5% | 823 to 897 MB |
+| 1,000 | 0.35% | 1,087 MB |
+
+It has not run on separate machines.
