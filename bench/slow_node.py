@@ -28,7 +28,7 @@ BUSY_LOOP_COUNTS = {"none": 0, "half": 1, "third": 2, "kill": 0}
 @contextmanager
 def run_busy_loop(core: int) -> Iterator[None]:
     command = ["taskset", "-c", str(core), "nice", "-5", "sh", "-c", "while :; do :; done"]
-    with subprocess.Popen(command) as process:
+    with subprocess.Popen(command, start_new_session=True) as process:
         try:
             yield
         finally:
