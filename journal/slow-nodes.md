@@ -1,0 +1,47 @@
+# Slow nodes
+
+## Problem
+A node was excluded after 8 s of looking slow, whatever it had cost and whatever the recovery would. That failed in both directions. On 400 machines, one node delayed a job by 40 s before it was excluded. With
+[nodes that share cores](control-plane-at-400-nodes.md), 8 to 11 were excluded one after another, at up to 15 s each. The target is at most 10 s for a machine that is killed or slowed to a third.
+
+## Before the first epoch
+Three traced jobs on 100 virtual machines showed that the slowest nodes are those whose host withholds processor time (*steal*), and that the upload already shows it. The table has the sum of each operation's slowest node, in
+seconds, replayed without the nodes that the rule selects, and with their work spread over the others. **It is a replay of the runs from which the factor was chosen, not a measurement.**
+
+| job | steal share in the upload: median, highest | nodes left out | all nodes | without those |
+| --- | --- | ---: | ---: | ---: |
+| `product`, earlier engine | 0.08, 0.36 | 2 | 66.6 | 64.8 |
+| `product` | 0.06, 0.37 | 2 | 56.4 | 47.2 |
+| second generator | 0.08, 0.49 | 3 | 71.8 | 60.9 |
+
+A node is left out if the median one has received 1.2 times its share of the time that it asked for. That needs no recovery, and at most a twentieth of the nodes go, so a wrong choice adds at most 5.3% to each node's work.
+Choosing by the first 20 operations gains up to 2 s more in the replays, but costs a restart of about 1.5 s. Smaller shares were not built: the nodes that are slow change within a job.
+
+## Within an epoch
+`SlowNodePolicy` adds up how long the median node waits while a node looks slow, and compares that with an estimate R of a recovery. [docs/recovery.md](../docs/recovery.md#slow-nodes) has the rule.
+
+**Bound.** With k recent exclusions, the next needs a delay of 2^k R / 2. So any interval of 64 R has at most 7 exclusions, and n in a row take at least (2^n - 1) R / 2. If none helps, they lose about
+log2(T / R) recoveries in a job of duration T, and at most 7 / 64 of a long one. If the first would help, waiting for it loses R / 2, or the 4 s of evidence if that is more. Both bounds are in terms of the estimate, which is taken as constant.
+The count is read from the job's `recoveries`, so it survives a change of the coordinator. `slow_node_policy_test.cpp` checks both on simulated histories.
+
+**Wrong guesses.**
+
+- That steal is as good evidence as a shared core. In the three traces, many nodes had half of their time withheld for several seconds, and one in each job looked slow for 4.3 to 4.6 s. Excluding it in the middle of
+  the job would have cost more than it gained, so steal counts half.
+- That a shorter average would detect a shared core sooner. By itself it did not: in the long steps of sweep rounds the other nodes are idle for seconds, the median share became unknown, and the rule turned off. An idle node now keeps its last share.
+- That two busy loops leave a node a third of its core. In one session they form one scheduling group, and took half.
+
+## Measured
+`bench/slow_node.py`: 16 million states of `product` on 4 nodes of one core, on a machine with a load average of 110, so the times are noisy. Without a fault the job took 17.7 to 21.2 s, and once 46.6 s, when other work took its cores.
+From 4 s on, two busy loops shared one node's core. The two rules alternated, on the same engine.
+
+| | 8 s of looking slow | delay against recovery |
+| --- | --- | --- |
+| seconds until the exclusion | 10.9, 13.4, 11.2 | 5.9, 8.6, 5.1 |
+| job, s | 30.9, 42.5, 36.2 | 25.4, 34.8, 27.6 |
+
+So the slow node cost 8 to 17 s in place of 13 to 25, and one run of three missed the target. That includes finishing on three nodes in place of four. Killing the node in the rounds or in the verification cost 5.2 and 5.3 s, in single runs.
+
+## Left open
+- A node at half speed is kept, unless its host's steal shows before the job. So is one with a slower processor model.
+- A recovery reloads only the lost node's rows, but every node rebuilds its sweep graph and regions, which took 2 to 3 s of the figures above.
