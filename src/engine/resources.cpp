@@ -55,7 +55,7 @@ std::uint64_t estimate_sweep_memory(const InputStatistics& input) {
   const std::uint64_t state_count = input.shape.state_count;
   const std::uint64_t id_bytes = get_id_bytes(get_id_width(state_count));
   const std::uint64_t shared_count = std::min(input.patch_count, kSharedPatchesPerState * state_count);
-  return (14 + 5 * id_bytes) * state_count + id_bytes * shared_count +
+  return (17 + 5 * id_bytes) * state_count + id_bytes * shared_count +
          (5 + 2 * id_bytes) * (input.patch_count - shared_count);
 }
 

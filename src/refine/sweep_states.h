@@ -40,6 +40,7 @@ struct SweepStates {
 
   IndexedBuffer<LocalIndex, BlockId> blocks;  ///< kNoBlock for an unreachable state.
   /// The block that each of `blocks` split from. kNoBlock for kRootBlock and for an unreachable state.
+  /// Empty during steps 1 and 2.
   IndexedBuffer<LocalIndex, BlockId> parent_blocks;
   IndexedBuffer<LocalIndex, std::uint8_t> flags;  ///< Sets of StateFlag.
   /// By slot: the local states, then the ghosts. If the last split renumbered a state, the index of its block

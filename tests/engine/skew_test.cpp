@@ -99,6 +99,7 @@ std::vector<Outbox<Key>> route_keys(const Shard& shard, KeyRouting routing, std:
   KeyGrouper grouper;
   SpillStore store(shard.memory);
   std::vector<KeyPage> stored_pages;
+  stored_pages.reserve(pages.size());
   for (Buffer<Key>& page : pages) stored_pages.push_back({store.store_values(std::move(page))});
   KeyRoutes routes({shard, options, block_table, grouper, store, false}, routing, stored_pages,
                    /*frees_keys=*/true);

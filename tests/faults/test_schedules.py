@@ -19,7 +19,7 @@ EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1, "tolerated_reboot_overlap":
 REQUIRED_COVERAGE = {
     "interrupted_output": ["epochs interrupted in output"],
     "closure1": ["epochs interrupted in step `solving a closure`"],
-    "interrupted_split": ["trigger sweep_split"],  # A split may end before the fault takes effect.
+    "interrupted_split": ["trigger sweep_split", "trigger path_hash"],  # A step may end before its fault.
     "jumps_and_priorities": ["trigger jump"],
     "interrupted_renumbering": ["trigger renumbering", "trigger restoration"],
     "damaged_scratch": ["recoveries from damaged scratch files", "trigger stolen_task"],

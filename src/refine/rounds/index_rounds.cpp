@@ -167,7 +167,8 @@ Partition run_index_rounds(RoundSequence& rounds, absl::FunctionRef<Partition()>
   if (has_shared_targets) subscriptions = build_subscriptions(context, indexes);
   Partition members = get_partition();
   ChangePages changes = restore_changes(context, members);
-  RankPartition partition(context, indexes, subscriptions ? &*subscriptions : nullptr, std::move(members));
+  RankPartition partition(context, indexes, subscriptions ? &*subscriptions : nullptr, members);
+  members = {};
   {
     IndexRounds index_rounds(rounds, indexes, std::move(subscriptions), partition, std::move(changes));
     context.report_phase(Phase::kRounds);

@@ -29,7 +29,7 @@ std::uint64_t get_degree_per_size(const Shape& shape) {
 }  // namespace
 
 RankPartition::RankPartition(const RefineContext& context, std::span<const EdgeIndex> indexes,
-                             const Subscriptions* subscriptions, Partition partition)
+                             const Subscriptions* subscriptions, const Partition& partition)
     : shard_(context.shard),
       block_table_(shard_, /*needs_holders=*/true),
       chunk_positions_(shard_.chunks.size()),

@@ -19,7 +19,7 @@ class RankPartition {
 
   /// Collective. Without `subscriptions`, which supply the in-degrees, every state has weighted size 1.
   RankPartition(const RefineContext& context, std::span<const EdgeIndex> indexes,
-                const Subscriptions* subscriptions, Partition partition);
+                const Subscriptions* subscriptions, const Partition& partition);
 
   const BlockLayout& get_layout() const { return block_table_.get_layout(); }
   BlockTable& get_block_table() { return block_table_; }

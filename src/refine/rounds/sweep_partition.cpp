@@ -6,6 +6,8 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
+/// The peak of a round, without what can spill.
+constexpr std::uint64_t kPeakBytesPerState = 36 + 5 * sizeof(StateId);
 constexpr std::size_t kUpdateGroupSize = 1024;
 constexpr std::uint8_t kSizeFlags = kIsAlone | kIsLeaf | kIsHeavy;
 /// By SizeClass.
@@ -35,7 +37,9 @@ SweepPartition::SweepPartition(const RefineContext& context, const Regions& regi
       radii_(regions.get_radii()),
       weight_exponents_(regions.get_weight_exponents()),
       weight_shift_(choose_weight_shift(shard_.shape)),
-      block_table_(shard_, /*needs_holders=*/false) {
+      block_table_(shard_, /*needs_holders=*/false),
+      parent_store_(shard_.memory, "parents") {
+  parent_store_.set_used_bytes(kPeakBytesPerState * shard_.local_state_count);
   fill_block_table(
       context, partition,
       [&](LocalIndex index) { return compute_weight(weight_exponents_[index], weight_shift_); },
@@ -59,7 +63,13 @@ SweepPartition::SweepPartition(const RefineContext& context, const Regions& regi
   }
 }
 
+void SweepPartition::store_parent_blocks() {
+  stored_parents_ = parent_store_.store_values<BlockId>(std::move(states_.parent_blocks));
+}
+
 LocalCount SweepPartition::apply_split(BlockSplit& split, RoundLog& log) {
+  stored_parents_.take_values().swap(states_.parent_blocks);
+  states_.source_radii.assign(shard_.local_state_count, 0);
   BlockId* const blocks = states_.blocks.data();
   BlockId* const parent_blocks = states_.parent_blocks.data();
   std::uint8_t* const flags = states_.flags.data();
@@ -69,7 +79,6 @@ LocalCount SweepPartition::apply_split(BlockSplit& split, RoundLog& log) {
   for (std::size_t index = 0; index < state_count; ++index)
     flags[index] |= child_indexes[index] != 0 ? kWasRenumbered : 0;
   std::fill_n(child_indexes, state_count, 0);
-  std::fill_n(source_radii, state_count, 0);
 
   LocalCount change_count = 0;
   split.apply_assignments([&](std::span<TouchedState> states, std::span<const Assignment> assignments) {

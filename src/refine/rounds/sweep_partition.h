@@ -26,7 +26,11 @@ class SweepPartition {
     };
   }
 
-  /// Applies and logs the assignments of `split`. Returns the number of states that it renumbered.
+  /// If memory is short, moves the parent blocks to a scratch file. They are absent until apply_split.
+  void store_parent_blocks();
+
+  /// Applies and logs the assignments of `split`. Returns the number of states that it renumbered. Requires
+  /// store_parent_blocks.
   LocalCount apply_split(BlockSplit& split, RoundLog& log);
 
   /// Leaves this object without states.
@@ -43,6 +47,8 @@ class SweepPartition {
   unsigned weight_shift_;
   BlockTable block_table_;
   SweepStates states_;
+  SpillStore parent_store_;
+  StoredBuffer<BlockId> stored_parents_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -45,7 +45,15 @@ class SweepRounds {
   void run_round() {
     for (std::uint8_t& flags : states_.flags) flags &= ~kRoundFlags;
     const std::optional<RoundRule> rule = has_rules_ ? schedule_.choose_rule() : std::nullopt;
-    if (!rule || rule->rule != JumpRule::kDistance) discard_closure();
+    if (!rule || rule->rule != JumpRule::kDistance) {
+      discard_closure();
+      states_.source_radii = {};
+    } else if (schedule_.needs_parent_sources()) {
+      shard_.report_step({"closure"});
+      closure_.reset();
+      add_parent_sources(shard_, regions_.get_radii(), states_);
+    }
+    partition_.store_parent_blocks();
     LocalCount risen_count = 0;
     RoundKeys keys;
     if (rounds_.get_round() == 0) {
@@ -57,13 +65,10 @@ class SweepRounds {
       keys = sweep_rows([term = terms.data()](std::size_t index) { return term[index]; });
     } else {
       shard_.report_step({"closure"});
-      if (schedule_.needs_parent_sources()) {
-        closure_.reset();
-        add_parent_sources(shard_, regions_.get_radii(), states_);
-      }
       if (!closure_) closure_.emplace(regions_, states_);
       risen_count = closure_->run_step(rounds_.recorder);
       closure_.reset();
+      states_.source_radii = {};
       keys = sweep_rows([flags = states_.flags.data(), values = states_.values.data()](std::size_t index) {
         return select_value((flags[index] & kHasRisen) != 0, values[index], 0U);
       });

@@ -11,17 +11,20 @@ enum AssignmentCounter { kNewBlockCount, kRenumberedSize, kSplitBlockCount, kPig
 /// A slice of this fraction of the keys takes about a byte a state, so smaller ones would save nothing.
 constexpr std::uint32_t kMaxSliceCount = 64;
 
+/// The most states, and so keys, of one rank.
+std::uint64_t get_max_key_count(const Shard& shard) {
+  return std::uint64_t{shard.placement.get_max_owned_count()} << shard.chunk_bits;
+}
+
 }  // namespace
 
 SplitPlan choose_split_plan(const Shard& shard, const RefineOptions& options, const RoundTotals& totals) {
   const std::uint64_t limit = options.spread_key_count;
-  const std::uint64_t max_state_count = std::uint64_t{shard.placement.get_max_owned_count()}
-                                        << shard.chunk_bits;
   return {
       .spreads_heavy_keys = totals.max_link_heavy_key_count > limit ||
                             totals.heavy_key_count > limit * std::max<Rank>(shard.rank_count / 64, 6),
       .counts_keys_first = std::min<std::uint64_t>({totals.max_rank_key_count, totals.max_rank_touched_count,
-                                                    max_state_count}) > options.batch_record_count};
+                                                    get_max_key_count(shard)}) > options.batch_record_count};
 }
 
 BlockSplit::BlockSplit(const SplitScope& scope, RoundKeys keys, SplitPlan plan, BlockId next_block,
@@ -58,7 +61,9 @@ void BlockSplit::send_keys(SplitPlan plan) {
   Outbox<Key> messages(shard.rank_count);
   if (!plan.counts_keys_first &&
       choose_routing(keys_.key_count, keys_.max_heavy_key_count) == predicted_routing) {
-    const bool is_routing_certain = shard.rank_count == 1;
+    const bool is_routing_certain =
+        shard.rank_count == 1 ||
+        (plan.spreads_heavy_keys && get_max_key_count(shard) <= scope_.options.batch_record_count);
     messages = routes_.emplace(scope_, predicted_routing, keys_.pages, is_routing_certain).take_slice(0);
   }
 

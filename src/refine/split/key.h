@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 
 #include "refine/blocks.h"
 
@@ -23,19 +24,17 @@ struct Key {
   bool is_heavy() const { return tail % 2 != 0; }
   /// Compares the block and the fingerprint, without a branch.
   bool has_same_subblock(const Key& other) const {
-    struct Words {
-      std::uint64_t first;
-      std::uint64_t second;
+    // No load includes the radius, which the combiner has often just stored: that would stall the load.
+    const auto compare_word = [&](std::size_t offset) {
+      std::uint64_t left = 0;
+      std::uint64_t right = 0;
+      std::memcpy(&left, reinterpret_cast<const std::byte*>(this) + offset, sizeof left);
+      std::memcpy(&right, reinterpret_cast<const std::byte*>(&other) + offset, sizeof right);
+      return left ^ right;
     };
-    // With 32-bit IDs, these 16 bytes have the block, the fingerprint, the tail and then the radius.
-    Words left{};
-    Words right{};
-    std::memcpy(&left, this, sizeof left);
-    std::memcpy(&right, &other, sizeof right);
-    const std::uint64_t second_bits = left.second ^ right.second;
-    const std::uint64_t remaining_bits =
-        kWordsPerId > 1 ? second_bits | (tail ^ other.tail) : second_bits << 8 * sizeof radius;
-    return ((left.first ^ right.first) | remaining_bits) == 0;
+    constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+    return (compare_word(0) | (kWordsPerId > 1 ? compare_word(kWordBytes) : 0) |
+            compare_word(offsetof(Key, radius) - kWordBytes)) == 0;
   }
 };
 

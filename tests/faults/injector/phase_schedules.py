@@ -47,9 +47,11 @@ OUTPUT_SCHEDULE = Schedule(
                                             ("power_loss", "committer", 0), ("kill", "committer", 0.05))),
     workloads=PHASE_WORKLOADS[-1:], cluster_options=TRACED_CLUSTER, trigger_timeout_seconds=60)
 SPLIT_SCHEDULE = Schedule(
-    16, 3, tuple(FaultStep(fault, "one", role, "sweep_split", delay_seconds=delay)
-                 for fault, role, delay in (("kill", "committer", 0), ("kill", "committer", 0.2),
-                                            ("power_loss", "committer", 1))),
+    16, 3, tuple(FaultStep(fault, "one", role, trigger, delay_seconds=delay)
+                 for fault, role, trigger, delay in (("kill", "committer", "sweep_split", 0),
+                                                     ("kill", "committer", "sweep_split", 0.2),
+                                                     ("power_loss", "committer", "sweep_split", 1),
+                                                     ("kill", "worker", "path_hash", 0))),
     workloads=(CLOSURE_WORKLOAD,), cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
 
 
