@@ -23,7 +23,7 @@ constexpr std::size_t kJudgedPieceCount = 8;
 constexpr std::size_t kTrialsPerWindow = 4;
 /// One sorted window makes a job that keeps its numbering copy the whole input. An unsorted one only takes
 /// more storage. So a trial must pay for that copy too.
-constexpr double kMinTrialGainRatio = 2;
+constexpr double kMinTrialGainRatio = 1.5;
 /// A trial packs one in this many pieces.
 constexpr std::size_t kTrialPieceSpacing = 8;
 /// A bucket is one thread's task, and fits the cache better than a window.
