@@ -70,6 +70,15 @@ class RowComposer {
   }
 
   bool copy_patches(std::size_t row) {
+    if (source_.is_literal(row)) {
+      const std::size_t first_patch = source_.patch_offsets[row];
+      std::copy_n(&source_.patch_targets[first_patch], source_.symbol_count,
+                  &packed_.patch_targets[patch_count_]);
+      std::copy_n(&source_.patch_symbols[first_patch], source_.symbol_count,
+                  &packed_.patch_symbols[patch_count_]);
+      patch_count_ += source_.symbol_count;
+      return true;
+    }
     for (std::size_t patch = source_.patch_offsets[row]; patch < source_.patch_offsets[row + 1]; ++patch) {
       const std::uint16_t symbol = source_.patch_symbols[patch];
       if (symbol >= source_.symbol_count) [[unlikely]] {
