@@ -13,7 +13,7 @@ LOCAL_MUTANTS = [
            "if (has_labels && row == 7) targets[row * stride + 5] ^= 1;", r"out\.dfa: digest is"),
     Mutant("decoded_target", "rows/row_codec.cpp", "require(packed.patch_targets.size() ==",
            "packed.patch_targets.back() /= 2;", "the stored input has checksum|and its members"),
-    Mutant("packed_label", "rows/row_packer.cpp", "packed.references.resize(rows.get_row_count());",
+    Mutant("packed_label", "rows/row_packer.cpp", "pack_targets(rows, nullptr,",
            "packed.labels[0] ^= 1;", "the stored input has checksum"),
     Mutant("decoded_record", "base/record_codec.cpp", "return std::move(words)",
            "if (word_count == 1) std::ranges::replace(words, 5000U, 4999U);", "wrong numbering"),
