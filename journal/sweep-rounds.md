@@ -62,11 +62,16 @@ work: the values of a path hash beyond 16 for each new block of its round are *w
 | `layered`, 400,000 states, depth 300 | 1.68 after 22 rounds | under 1 |
 
 The sweeps end once that exceeds 1, or the touches exceed 24. So any input loses at most the regions, 64 sweeps, 25 keys a state, the closures' own bound,
-and one path hash beyond those limits.
+and one path hash beyond those limits. The large `layered` then took 55 processor seconds, against 53 in 0.4.0 (both with system time).
 
 ## Commits
 A cut is committed by a later split, so a fault repeats up to two rounds. Waiting for each commit would add a storage round trip and up to two operations
 to every round. That is done only where a rank has 2^23 states, and a round takes seconds anyway.
+
+## Admission
+The first estimate, 34 bytes a state and 4 a patch, was fitted to the heap. A real job of 24 million states on two nodes then failed in its first path hash, because
+a node also counts its services and the allocator's retained pages. The parent blocks now spill between splits, the radii of the sources are freed
+before a sweep, and the estimate has 3 bytes more. That job then completed without a recovery, with limits of 55.5 bytes a state in all.
 
 ## What does not fit
 Index rounds peaked at 58 bytes a state under a budget of 46 (`mixed`, 8.4 million states, `--jumps off`): 16 are the difference array, which narrow rounds
