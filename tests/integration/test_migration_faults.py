@@ -11,6 +11,7 @@ from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from local_cluster import BINARY, run_program, wait_until
 from machine_cluster import MachineCluster
 from test_cluster_history import assert_downloads, replace_directory
+from test_combined_procedures import occupy_etcd_port
 
 OLD_BINARY = find_release_binary("0.4.0")
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason=MISSING_BINARY_MESSAGE)
@@ -173,9 +174,9 @@ def cut_log_after(machine, text):
     os.truncate(path, end)
 
 
-def start_diverged_cluster(cluster, binary, input_file):
+def recover_from_killed_voter(cluster, binary, input_file):
     """Release 0.3.0 completes "first", and recovers from node 0, whose database has applied a write beyond
-    the commit index in its log. From then on, only that database accepts the writes about jobs."""
+    the commit index in its log. So the databases of later members diverge."""
     start_old_release(cluster, binary)
     complete_old_job(cluster, "first", input_file, binary)
     run_program(binary, "upload", "uploaded", input_file, env=cluster.environment)
@@ -188,7 +189,24 @@ def start_diverged_cluster(cluster, binary, input_file):
     for node_id in (1, 2):
         shutil.rmtree(cluster.get_machine(node_id) / "data/etcd")
         (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
-    cluster.start_all()
+
+
+def add_diverged_voters(cluster):
+    """A node of 0.3.0 that happens to call a diverged member stays stuck until it is restarted."""
+    def has_three_voters():
+        members = (cluster.call_etcd(0, "cluster/member/list", {}) or {}).get("members", [])
+        return sum(not member.get("isLearner") for member in members) == 3
+
+    def restart_and_wait():
+        cluster.stop_processes([1, 2], signal.SIGTERM)
+        for node_id in (1, 2):
+            (cluster.get_machine(node_id) / "data/cluster/state.json").unlink(missing_ok=True)
+        cluster.start_processes([1, 2])
+        deadline = time.monotonic() + 20
+        wait_until(lambda: has_three_voters() or time.monotonic() > deadline)
+        return has_three_voters()
+
+    wait_until(restart_and_wait)
 
 
 def get_revision(cluster, node_id):
@@ -205,9 +223,12 @@ def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_p
     for index, name in enumerate(names):
         dfamin.run("generate", "counter", "--states", 100 + max(index, 1), "-o", inputs[name])
     with MachineCluster(tmp_path, 3) as cluster:
-        start_diverged_cluster(cluster, binary, inputs["first"])
-        for name in names[1:]:
-            complete_old_job(cluster, name, inputs[name], binary)
+        recover_from_killed_voter(cluster, binary, inputs["first"])
+        with occupy_etcd_port(cluster, 1), occupy_etcd_port(cluster, 2):  # Their members cannot start yet.
+            cluster.start_processes(range(3))
+            for name in names[1:]:
+                complete_old_job(cluster, name, inputs[name], binary)
+        add_diverged_voters(cluster)
         assert get_revision(cluster, 0) > get_revision(cluster, 1) + len(names)
         cluster.stop_processes(range(3), signal.SIGTERM)
 
