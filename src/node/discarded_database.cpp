@@ -48,8 +48,8 @@ bool DiscardedDatabase::needs_rebuild(RecordStore& store) {
     next_check_time_ = {};
   } else {
     spdlog::error(
-        "event=jobs_not_rescued: only {} has the jobs {}, and the cluster has other IDs or another placement "
-        "log; submit them again, and delete that file",
+        "event=jobs_not_rescued: only {} has the jobs {}, but it is damaged, or the cluster has other IDs or "
+        "another placement log; submit them again unless they were deleted, and delete that file",
         path_.string(), join_names(std::move(lost_names)));
   }
   return false;
@@ -58,7 +58,12 @@ bool DiscardedDatabase::needs_rebuild(RecordStore& store) {
 void DiscardedDatabase::rescue_jobs(RebuiltRecords& records) const {
   if (!std::filesystem::exists(path_)) return;
   std::vector<std::string> lost_names;
-  std::vector<StoredJob> jobs = select_jobs(records.jobs, records.placement, lost_names);
+  std::vector<StoredJob> jobs;
+  try {
+    jobs = select_jobs(records.jobs, records.placement, lost_names);
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}", error.what());  // The rebuild goes on, and needs_rebuild reads the file again.
+  }
   if (jobs.empty()) return;
   for (const StoredJob& job : jobs)
     spdlog::warn("event=job_rescued job={} job_id={}", job.header.name, job.header.id);
@@ -69,7 +74,7 @@ std::vector<StoredJob> DiscardedDatabase::select_jobs(std::span<const StoredJob>
                                                       const PlacementRecord& placement,
                                                       std::vector<std::string>& lost_names) const {
   ExclusiveJobs exclusive = find_exclusive_jobs(read_discarded_heads(path_), cluster_jobs);
-  lost_names = std::move(exclusive.colliding_names);
+  lost_names = std::move(exclusive.unrescued_names);
   if (exclusive.jobs.empty() || locates_discarded_jobs(path_, placement)) return std::move(exclusive.jobs);
   for (const StoredJob& job : exclusive.jobs) lost_names.push_back(job.header.name);
   return {};

@@ -25,12 +25,17 @@ struct JobIdentity {
 JobId find_divergence(const std::vector<StoredJob>& jobs, Revision revision,
                       std::span<const JobIdentity> cluster_jobs) {
   std::map<JobId, std::optional<double>> creation_times;
-  for (const StoredJob& job : jobs) creation_times[job.header.id] = JobIdentity(job).created_at;
+  std::set<std::optional<double>> all_creation_times;
+  for (const StoredJob& job : jobs)
+    all_creation_times.insert(creation_times[job.header.id] = JobIdentity(job).created_at);
   JobId lowest_id = std::numeric_limits<JobId>::max();
   for (const JobIdentity& job : cluster_jobs) {
+    // Any database may have applied a deletion. Diverged ones never both accept a job, so another ID of an
+    // accepted job is a damaged create_revision, which no checksum covers.
+    if (!job.created_at || (job.is_accepted && all_creation_times.contains(job.created_at))) continue;
     const auto known = creation_times.find(job.id);
     if (std::cmp_less_equal(job.id, revision) &&
-        (known == creation_times.end() || (job.created_at && job.created_at != known->second)))
+        (known == creation_times.end() || job.created_at != known->second))
       lowest_id = std::min(lowest_id, job.id);
   }
   return lowest_id;
@@ -71,8 +76,8 @@ ExclusiveJobs find_exclusive_jobs(const DatabaseContent& heads, std::span<const 
         (same_id != identities.end() && !same_id->created_at) ||
         (same_job == identities.end() && std::cmp_greater(divergence, job.header.revision)))
       continue;
-    if (same_id != identities.end() && same_id->is_accepted) {
-      exclusive.colliding_names.push_back(job.header.name);
+    if (heads.is_damaged || (same_id != identities.end() && same_id->is_accepted)) {
+      exclusive.unrescued_names.push_back(job.header.name);
     } else {
       exclusive.jobs.push_back(job);
     }

@@ -2,6 +2,7 @@
 
 import base64
 import os
+import re
 import shutil
 import signal
 import time
@@ -248,20 +249,48 @@ def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_p
         wait_until(lambda: not list(tmp_path.glob("machine-*/data/etcd-discarded.db")))
 
 
+def rejoin_lagging_voter(cluster, input_file, edit_database=lambda content: content):
+    """Node 2 misses the deletion of a job by the old release, and discards its database after the upgrade."""
+    start_old_release(cluster)
+    for name in ("kept", "deleted"):
+        complete_old_job(cluster, name, input_file)
+    cluster.stop_processes([2], signal.SIGTERM)
+    run_program(OLD_BINARY, "delete", "deleted", env=cluster.environment)
+    complete_old_job(cluster, "job", input_file)
+    cluster.stop_processes([0, 1], signal.SIGTERM)
+    database = cluster.get_machine(2) / "data/etcd/member/snap/db"
+    database.write_bytes(edit_database(database.read_bytes()))
+    cluster.node_binary = BINARY
+    cluster.simulate_reboot(2)
+    cluster.start_processes([0, 1])
+    wait_until(lambda: cluster.get_job_code("job", 0) == 200)
+    cluster.start_processes([2])
+    wait_until(lambda: "joining etcd as a learner" in cluster.read_log(2))
+
+
 def test_job_that_an_earlier_release_deleted_does_not_return_from_a_lagging_database(tmp_path, small_input):
     with MachineCluster(tmp_path, 3) as cluster:
-        start_old_release(cluster)
-        complete_old_job(cluster, "deleted", small_input)
-        cluster.stop_processes([2], signal.SIGTERM)
-        run_program(OLD_BINARY, "delete", "deleted", env=cluster.environment)
-        complete_old_job(cluster, "job", small_input)
-        cluster.stop_processes([0, 1], signal.SIGTERM)
-        cluster.node_binary = BINARY
-        cluster.simulate_reboot(2)
-        cluster.start_processes([0, 1])
-        wait_until(lambda: cluster.get_job_code("job", 0) == 200)
-        cluster.start_processes([2])
-        wait_until(lambda: "joining etcd as a learner" in cluster.read_log(2))
+        rejoin_lagging_voter(cluster, small_input)
         wait_until(lambda: not (cluster.get_machine(2) / "data/etcd-discarded.db").exists())
-        assert [job["name"] for job in cluster.run_json("jobs")] == ["job"]
+        assert {job["name"] for job in cluster.run_json("jobs")} == {"kept", "job"}
         assert "event=rebuild_started" not in cluster.read_log(2)
+
+
+def test_deleted_job_does_not_return_from_a_lagging_database_with_a_damaged_key(tmp_path, small_input):
+    """Without the head of "kept", the database looks as if it had diverged."""
+    with MachineCluster(tmp_path, 3) as cluster:
+        rejoin_lagging_voter(cluster, small_input, lambda content: content.replace(b"job/kept", b"jOb/kept"))
+        wait_until(lambda: re.search("event=(jobs_not_rescued|job_rescued)", cluster.read_log(2)))
+        assert "event=job_rescued" not in cluster.read_log(2)
+        assert {job["name"] for job in cluster.run_json("jobs")} == {"kept", "job"}
+
+
+def test_unreadable_discarded_database_does_not_block_a_rebuild(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        cluster.run_json("submit", "job", small_input, "--wait")
+        (cluster.get_machine(0) / "data/etcd-discarded.db").mkdir()  # Each read fails, as on a bad sector.
+        cluster.run_operator("recover")
+        assert "event=rebuild_finished" in cluster.read_log(0)
+        cluster.start_all()
+        assert_has_job(cluster, "job")

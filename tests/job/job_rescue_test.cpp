@@ -63,7 +63,7 @@ TEST_F(JobRescueTest, JobLeavesItsIdToAnAcceptedOne) {
   add_discarded_job(make_head("job", 30, 2000, kComplete));
   add_cluster_job(make_head("other", 30, 3000, kQueued));
   EXPECT_THAT(rescue_jobs(), ElementsAre("other:30"));
-  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).colliding_names, ElementsAre("job"));
+  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).unrescued_names, ElementsAre("job"));
 }
 
 TEST_F(JobRescueTest, LaggingDatabaseRestoresNoDeletedJob) {
@@ -72,6 +72,24 @@ TEST_F(JobRescueTest, LaggingDatabaseRestoresNoDeletedJob) {
   add_cluster_job(make_head("kept", 10, 1000, kComplete));
   add_cluster_job(make_head("job", 101, 3000, kUploading));
   EXPECT_THAT(rescue_jobs(), ElementsAre("kept:10", "job:101"));
+}
+
+TEST_F(JobRescueTest, DamagedIdsDoNotMakeALaggingDatabaseDiverged) {
+  constexpr Revision kFlippedBit = 64;
+  add_discarded_job(make_head("kept", 10 + kFlippedBit, 1000, kComplete));
+  add_discarded_job(make_head("with-tombstone", 20 + kFlippedBit, 2000, kComplete));
+  add_discarded_job(make_head("without-tombstone", 30, 3000, kComplete));
+  add_cluster_job(make_head("kept", 10, 1000, kComplete));
+  cluster_jobs.push_back({{.id = 20, .stage = RecordStage::kDeleted}});
+  EXPECT_THAT(rescue_jobs(), ElementsAre("kept:10", ":20"));
+}
+
+TEST_F(JobRescueTest, DamagedDatabaseOnlyNamesItsJobs) {
+  add_discarded_job(make_head("job", 21, 1000, kComplete));
+  add_cluster_job(make_head("job", 20, 1000, kUploading));
+  database.is_damaged = true;
+  EXPECT_THAT(rescue_jobs(), ElementsAre("job:20"));
+  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).unrescued_names, ElementsAre("job"));
 }
 
 TEST_F(JobRescueTest, DivergedDatabaseRestoresNoJobThatWasDeletedOrNeverAccepted) {

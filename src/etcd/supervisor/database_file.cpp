@@ -177,9 +177,12 @@ DatabaseContent read_database_file(const std::filesystem::path& path, std::strin
     content.revision =
         static_cast<Revision>(__builtin_bswap64(ByteReader(revision_key).read_value<std::uint64_t>()));
     KeyValue entry = decode_key_value(value);
+    const bool has_value = revision_key.size() == kRevisionKeySize && !entry.value.empty();
+    const bool is_intact = has_value && remove_checksum(entry);
+    content.is_damaged |= has_value && !is_intact;
     if (!entry.key.starts_with(key_prefix)) return;
     content.entries.erase(entry.key);
-    if (revision_key.size() == kRevisionKeySize && remove_checksum(entry)) content.entries[entry.key] = entry;
+    if (is_intact) content.entries[entry.key] = entry;
   });
   return content;
 }
