@@ -427,6 +427,34 @@ TEST_F(FaultResponseTest, RecoveryNamesTheCommittedRound) {
   EXPECT_EQ(record.started_at, 1);
 }
 
+std::set<NodeId> make_node_range(NodeId first, NodeId end) {
+  std::set<NodeId> node_ids;
+  for (NodeId node_id = first; node_id < end; ++node_id) node_ids.insert(node_id);
+  return node_ids;
+}
+
+TEST(AvoidanceTest, SuccessiveJobsTogetherLeaveOutATwentieth) {
+  const auto select_nodes = [](NodeId excluded_count) {
+    return select_avoided_nodes(make_job(1).record, make_view(60), make_node_range(excluded_count, 60), {},
+                                {30, 20, 10});
+  };
+  EXPECT_THAT(select_nodes(0), ElementsAre(30, 20, 10));
+  EXPECT_THAT(select_nodes(2), ElementsAre(30));
+  EXPECT_THAT(select_nodes(3), ElementsAre());
+  EXPECT_THAT(select_nodes(9), ElementsAre());
+}
+
+TEST(AvoidanceTest, NeverBringsInANodeThatDeclinesWork) {
+  const ClusterView view = make_view(40);
+  const Probes probes{{5, WorkerReport{.declines_work = true}}};
+  JobRecord job = make_job(1).record;
+  // The smallest such job that needs all other nodes.
+  while (can_run_without(job, view, make_node_range(0, 40), probes, std::vector<NodeId>{7}))
+    job.specification.memory_bytes += kGibibyte;
+  ASSERT_FALSE(select_candidates(job, view, make_node_range(0, 40), probes).contains(5));
+  EXPECT_THAT(select_avoided_nodes(job, view, make_node_range(0, 40), probes, {7}), ElementsAre());
+}
+
 TEST(CandidateTest, UsesExcludedAndDecliningNodesOnlyForTheirMemory) {
   const ClusterView view = make_view(5);
   const Probes probes{

@@ -299,6 +299,17 @@ bool can_run_without(const JobRecord& job, const ClusterView& view, std::set<Nod
   return plan_epoch(job, view, eligible_nodes).has_value();
 }
 
+std::vector<NodeId> select_avoided_nodes(const JobRecord& job, const ClusterView& view,
+                                         const std::set<NodeId>& eligible_nodes, const Probes& probes,
+                                         std::vector<NodeId> outliers) {
+  const std::size_t healthy_count = view.get_healthy_node_ids().size();
+  const std::size_t min_eligible_count = healthy_count - healthy_count / kNodesPerOutlier;
+  while (!outliers.empty() && (eligible_nodes.size() < min_eligible_count + outliers.size() ||
+                               !can_run_without(job, view, eligible_nodes, probes, outliers)))
+    outliers.pop_back();
+  return outliers;
+}
+
 std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, const ClusterView& view,
                                         const std::set<NodeId>& eligible_nodes) {
   std::set<NodeId> node_ids(job.record.excluded_nodes.begin(), job.record.excluded_nodes.end());

@@ -88,6 +88,13 @@ std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view
 bool can_run_without(const JobRecord& job, const ClusterView& view, std::set<NodeId> eligible_nodes,
                      const Probes& probes, std::span<const NodeId> suspects);
 
+/// Returns the results of find_steal_outliers that the first epoch of `job` leaves out. With the healthy
+/// nodes that are not eligible, such as those that earlier jobs left out, they are at most a twentieth. The
+/// job must fit the rest, because select_candidates would otherwise also take the nodes with faults.
+std::vector<NodeId> select_avoided_nodes(const JobRecord& job, const ClusterView& view,
+                                         const std::set<NodeId>& eligible_nodes, const Probes& probes,
+                                         std::vector<NodeId> outliers);
+
 /// Returns the nodes that are neither eligible nor in `plan`, although they are healthy or computed `job`
 /// before.
 std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, const ClusterView& view,

@@ -285,7 +285,8 @@ std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job, Prob
       exclude_node(node_id, FaultKind::kCutOff);
     }
     if (!is_first_probe || job.record.started_at != 0) continue;
-    for (const NodeId node_id : find_steal_outliers(reports)) {
+    for (const NodeId node_id : select_avoided_nodes(job.record, *view, select_eligible_nodes(*view), probes,
+                                                     find_steal_outliers(reports))) {
       spdlog::info("event=slow_node_avoided node={} steal_share={:.2f}", node_id,
                    reports.at(node_id).steal_share.value_or(0));
       exclude_node(node_id, FaultKind::kSlow);

@@ -19,7 +19,6 @@ constexpr double kRecentRecoveryCount = 64;
 constexpr double kMinSlowSeconds = 4;
 constexpr double kMinSlowPollCount = 2.5;
 
-constexpr std::size_t kNodesPerOutlier = 20;
 /// The shares in a job are about twice those during its upload.
 constexpr double kOutlierFactor = 1.2;
 

@@ -9,8 +9,10 @@
 
 namespace dfamin {
 
-/// Returns the few nodes whose host has recently withheld clearly more processor time than the median one's.
-/// Leaving them out of a job's first epoch costs no recovery, and at most a twentieth of the workers.
+inline constexpr std::size_t kNodesPerOutlier = 20;
+
+/// Returns the few nodes whose host has recently withheld clearly more processor time than the median one's,
+/// slowest first. Leaving them out of a job's first epoch costs no recovery.
 std::vector<NodeId> find_steal_outliers(const std::map<NodeId, WorkerReport>& probes);
 
 enum class Slowness : std::uint8_t {
