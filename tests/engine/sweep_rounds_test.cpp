@@ -1,6 +1,8 @@
 // Differential tests of sweep rounds, with limits so low that small automata reach every path.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "generate/generator.h"
 #include "tests/engine/differential.h"
 
@@ -152,6 +154,31 @@ TEST(SweepRounds, NumberEquallyInBothWidthsAndAfterCrashes) {
   });
   EXPECT_GT(resumed_sweep_count, kCaseCount / 20);
   EXPECT_GT(resumed_index_count, kCaseCount / 200);
+}
+
+TEST(SweepRounds, NumberEquallyAfterCrashesFromTheFirstOperationsOn) {
+  std::set<std::uint32_t> resumed_rounds;
+  for_each_seed(kCaseCount / 8, [&](RandomEngine& random) {
+    const Automaton input = make_any_automaton(random);
+    const RefineOptions options =
+        choose_sweep_options(random, random() % 2 == 0 ? JumpMode::kOff : JumpMode::kAutomatic);
+    SimulatedJob undisturbed(input, 1, random());
+    undisturbed.run_epoch(options);
+    const Checkpoint& expected = undisturbed.get_checkpoint();
+
+    SimulatedJob job(input, choose_rank_count(random), random());
+    for (std::uint64_t limit = 8; !job.run_epoch(choose_limits(random, options), limit);
+         limit += 1 + limit / 4) {
+      const auto& progress = job.get_checkpoint().progress;
+      if (progress.phase == Phase::kRounds && progress.round < expected.sweep_schedule.first_index_round)
+        resumed_rounds.insert(progress.round);
+      job.change_membership();
+    }
+    expect_minimal_output(job, minimize_with_moore(input));
+    EXPECT_EQ(job.get_checkpoint().block_counts, expected.block_counts);
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
+  });
+  EXPECT_THAT(resumed_rounds, testing::IsSupersetOf({1U, 2U, 3U, 4U, 5U}));
 }
 
 TEST(SweepRounds, ResumeAfterDamageToScratchFiles) {
