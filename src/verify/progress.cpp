@@ -10,7 +10,16 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// Progress of another version is ignored.
-constexpr std::uint32_t kProgressVersion = 9;
+constexpr std::uint32_t kProgressVersion = 10;
+
+Bytes encode_rules(std::span<const RoundRule> rules) {
+  ByteWriter writer;
+  for (const RoundRule& rule : rules) {
+    writer.write_value(std::array{rule.round, static_cast<std::uint32_t>(rule.rule)});
+    writer.write_array(rule.lanes);
+  }
+  return writer.take_bytes();
+}
 
 std::uint64_t fingerprint_task(const VerificationTask& task) {
   const Quotient& quotient = task.quotient;
@@ -20,10 +29,7 @@ std::uint64_t fingerprint_task(const VerificationTask& task) {
                                  &quotient.lineage, &quotient.search_depths, &quotient.records}) {
     write_dataset(writer, *dataset, kIdWidth);
   }
-  for (const RoundRule& rule : quotient.rules) {
-    writer.write_value(std::array{rule.round, static_cast<std::uint32_t>(rule.rule)});
-    writer.write_array(rule.lanes);
-  }
+  writer.write_bytes(encode_rules(quotient.rules));
   const Bytes bytes = writer.take_bytes();
   return XXH3_64bits(bytes.data(), bytes.size());
 }
@@ -39,6 +45,7 @@ Totals& Totals::operator+=(const Totals& other) {
   input.distant_members += other.input.distant_members;
   input.expected_members += other.input.expected_members;
   signatures.key_count += other.signatures.key_count;
+  signatures.key_sum += other.signatures.key_sum;
   signatures.children += other.signatures.children;
   signatures.parents += other.signatures.parents;
   output_digest += other.output_digest;
@@ -80,17 +87,26 @@ Bytes Progress::broadcast_initial_state(const Shard& shard, const VerificationTa
   if (shard.rank != 0) return shard.communicator.broadcast_bytes({});
   const State state{{fingerprint_task(task), task.quotient.search_depths.empty() ? 0U : 1U},
                     draw_multiset_key(shard.shape.symbol_count)};
-  return shard.communicator.broadcast_bytes(state.encode_state());
+  ByteWriter writer;
+  writer.write_array(encode_rules(task.quotient.rules));
+  writer.write_bytes(state.encode_state());
+  return shard.communicator.broadcast_bytes(writer.take_bytes());
+}
+
+Progress::State Progress::select_state(const VerificationTask& task, ByteSpan initial_state) {
+  ByteReader reader(initial_state);
+  // Each rank of the refinement computes its own rules, and the proof needs one list for all states.
+  if (!std::ranges::equal(reader.read_array<Bytes>(), encode_rules(task.quotient.rules)))
+    fail_check("a rank has other rules than rank 0");
+  State state = State::decode_state(reader.get_remaining());
+  if (!has_fingerprint(task.saved_progress, state.header.task_fingerprint)) return state;
+  return State::decode_state(task.saved_progress);
 }
 
 Progress::Progress(const Shard& shard, const VerificationTask& task, ByteSpan initial_state)
     : shard_(shard),
       task_(task),
-      state_(
-          State::decode_state(has_fingerprint(task.saved_progress,
-                                              ByteReader(initial_state).read_value<Header>().task_fingerprint)
-                                  ? task.saved_progress
-                                  : initial_state)),
+      state_(select_state(task, initial_state)),
       hasher_(ByteReader(state_.key), shard.shape.symbol_count) {
   const auto& [position, sums, key_segments] = state_.signatures;
   std::uint64_t key_count = 0;

@@ -18,8 +18,9 @@ struct InputSums {
 /// Over the subblocks that have been checked.
 struct SignatureSums {
   std::uint64_t key_count = 0;
-  MultisetHash children;  ///< What each child must share with its parent.
-  MultisetHash parents;   ///< The same of each parent, once for each child.
+  std::uint64_t key_sum = 0;  ///< Of DistinctKeys::fold_key.
+  MultisetHash children;      ///< What each child must share with its parent.
+  MultisetHash parents;       ///< The same of each parent, once for each child.
 };
 
 /// All sums of the checks, so that one exchange reduces them. Only the first two outlive an interruption.
@@ -58,7 +59,8 @@ class Progress {
   /// Collective: one broadcast, which no check precedes. Returns the `initial_state` of the constructor.
   static Bytes broadcast_initial_state(const Shard& shard, const VerificationTask& task);
 
-  /// Starts from `task.saved_progress` if that was saved for the same input and quotient.
+  /// Starts from `task.saved_progress` if that was saved for the same input and quotient. Checks that this
+  /// rank has the rules of rank 0.
   Progress(const Shard& shard, const VerificationTask& task, ByteSpan initial_state);
 
   /// Has the random key of all hashes. Equal on all ranks.
@@ -96,6 +98,8 @@ class Progress {
     SavedInput input;
     SavedSignatures signatures;
   };
+
+  static State select_state(const VerificationTask& task, ByteSpan initial_state);
 
   friend std::vector<SegmentRef> dfamin::DFAMIN_ID_NAMESPACE::list_saved_segments(
       const VerificationTask& task);

@@ -20,7 +20,8 @@ struct VerifiedPieces {
   Buffer<VerifiedPiece> state_map;
 };
 
-/// The datasets are meaningful on rank 0 only. All other fields are equal on all ranks.
+/// The datasets are meaningful on rank 0 only. All other fields are equal on all ranks,
+/// which is checked for the rules and the shape of the quotient.
 struct VerificationTask {
   /// The memory for the transient data of one step.
   std::size_t get_batch_bytes() const {

@@ -166,6 +166,27 @@ TEST(EquationsTest, RejectsArbitraryValuesOnCycle) {
   }
 }
 
+// Each rank of the refinement computes its own rules. Here the owners of the equivalent states 1 and 2 follow
+// different symbols.
+TEST(EquationsTest, RejectsRulesThatDifferBetweenRanks) {
+  constexpr Rank kRankCount = 2;
+  Proof proof = claim_minimal(make_automaton({{0, 1, 2}, {1, 0, 3}, {1, 0, 3}, {2, 3, 3}}),
+                              {{}, {0, 0}, {1, 1}, {0, 0}});
+  const Placement placement(proof.input.shape, kRankCount);
+  ASSERT_NE(placement.locate_state(1).rank == 0, placement.locate_state(2).rank == 0);
+  proof.rules = {{1, JumpRule::kPathHash, {{0, 0}}}};
+  set_record(proof, 0, {1, kValue, 0, 5});
+  set_record(proof, 3, {1, kValue, 0, 6});
+  for (const bool is_remote : {false, true}) {
+    StoredProof stored(proof, is_remote);
+    EXPECT_THAT(stored.get_verdict({kRankCount}), HasSubstr("equal signatures"));
+    EXPECT_THAT(
+        stored.get_verdict({.rank_count = kRankCount,
+                            .edit_header = [](Quotient& header) { header.rules[0].lanes[0].symbol = 1; }}),
+        HasSubstr("has other rules than rank 0"));
+  }
+}
+
 TEST(EquationsTest, DistancesOfLengthZeroSeparateNothing) {
   expect_verdict(claim_split(JumpRule::kDistance, 1, 2), "equal signatures");
 }

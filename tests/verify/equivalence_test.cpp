@@ -140,6 +140,19 @@ TEST(NumberingTest, RejectsWrongOutputShape) {
   expect_verdict(proof, "the start state maps to 0");
 }
 
+// The result gets the shape of rank 0, which need not own the start state.
+TEST(NumberingTest, RejectsWrongStartStateOnAnyRank) {
+  Automaton input = make_automaton({{0, 1}, {1, 2}, {2, 3}, {3, 0}});
+  for (StateId start_state = 0; start_state < 4; ++start_state) {
+    input.shape.start_state = start_state;
+    StoredProof stored(build_proof(input));
+    stored.quotient.output.shape.start_state = start_state ^ 1;
+    const auto restore_start = [&](Quotient& header) { header.output.shape.start_state = start_state; };
+    EXPECT_THAT(stored.get_verdict({.rank_count = 4, .edit_header = restore_start}),
+                HasSubstr("the start state maps to"));
+  }
+}
+
 TEST(ReachabilityTest, AcceptsStateOrderWithAnyStartState) {
   Automaton input = make_automaton({{0, 1, 1}, {1, 3, 3}, {2, 0, 0}, {3, 3, 3}});
   input.shape.start_state = 2;

@@ -175,6 +175,35 @@ TEST(ProgressTest, RejectsPositionThatSkipsEquationsOrInputRows) {
   record_progress(stored, 2, save, "the stored input has checksum");
 }
 
+// A changed key equals no other one, so it would hide a missed merge.
+TEST(ProgressTest, RejectsChangedKeys) {
+  // The states 1 and 2 are equivalent. Unreachable states leave enough storage for the keys.
+  std::vector<std::vector<StateId>> rows{{0, 1, 2}, {1, 1, 1}, {1, 2, 2}};
+  Proof proof = claim_minimal(make_automaton(rows), {{}, {0, 0}, {0, 0}});
+  rows.resize(64, rows[0]);
+  proof.input = make_automaton(rows);
+  proof.state_map.resize(rows.size(), kNoState);
+  proof.search_depths.clear();
+  StoredProof stored(proof);
+  Bytes save;
+  EXPECT_THAT(stored.get_verdict(
+                  {.save_progress = [&](Bytes progress) { save = std::move(progress); }, .is_resumed = true}),
+              HasSubstr("equal signatures"));
+  record_progress(stored, 2, save, "equal signatures");
+
+  // The last save needs no other segments than those of the keys.
+  std::mt19937 random(1);
+  for (SegmentRef segment :
+       list_saved_segments({stored.input, stored.input_checksum, stored.quotient, save})) {
+    const auto entry = std::ranges::search(save, std::as_bytes(std::span(&segment, 1)));
+    Bytes content(segment.size);
+    std::ranges::generate(content, [&] { return static_cast<std::byte>(random()); });
+    segment = stored.store.put_segment(std::move(content), Retention::kScratch).get();
+    if (!entry.empty()) std::memcpy(entry.data(), &segment, sizeof segment);
+  }
+  record_progress(stored, 2, save, "the compared keys have the sum");
+}
+
 TEST(ProgressTest, IgnoresProgressOfAnotherQuotient) {
   Proof proof = build_proof(make_doubled_automaton());
   StoredProof correct(proof);

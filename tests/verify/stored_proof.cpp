@@ -98,7 +98,8 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
   const Placement placement(input.shape, options.rank_count);
   // Only rank 0 has the datasets.
   const StoredAutomaton input_header{input.shape};
-  const Quotient quotient_header{.output = {quotient.output.shape}, .rules = quotient.rules};
+  Quotient quotient_header{.output = {quotient.output.shape}, .rules = quotient.rules};
+  if (options.edit_header) options.edit_header(quotient_header);
 
   std::vector<std::string> verdicts(options.rank_count, kAccepted);
   run_in_process(options.rank_count, [&](Communicator& communicator) {

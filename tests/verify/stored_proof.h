@@ -27,6 +27,8 @@ struct RunOptions {
   std::optional<std::uint32_t> save_seed;
   bool is_resumed = false;
   RankMemory memory;
+  /// If set, edits the copy of the rules and of the output's shape that each rank but 0 has.
+  std::function<void(Quotient&)> edit_header;
 };
 
 /// A Proof in a SegmentStore. The input has two pieces per chunk.

@@ -12,13 +12,13 @@ OutputLayout check_numbering(const Shard& shard, const Shape& output_shape,
     fail_check("output start_state is {}, expected less than state_count {}", output_shape.start_state,
                output_shape.state_count);
   }
-  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
-  if (start.rank == shard.rank && state_map[start.index] != output_shape.start_state) {
-    fail_check("the start state maps to {}, expected the output start_state {}", state_map[start.index],
+
+  // Each rank has its own copy of `output_shape`, so each checks all of it.
+  OutputLayout layout(shard, state_map);
+  if (layout.get_start_state() != output_shape.start_state) {
+    fail_check("the start state maps to {}, expected the output start_state {}", layout.get_start_state(),
                output_shape.start_state);
   }
-
-  OutputLayout layout(shard, state_map);
   if (layout.get_shape().state_count != output_shape.state_count) {
     fail_check("the state map has {} output states, expected the output state_count {}",
                layout.get_shape().state_count, output_shape.state_count);

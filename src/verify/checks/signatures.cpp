@@ -53,8 +53,10 @@ class SignatureCheck {
           add_state(window.steps[index], {window.get_targets(index), window.symbol_count});
       }
       for (const KeyWords& words : key_words_) {
-        const XXH128_hash_t key = XXH3_128bits(words.data(), sizeof words);
-        keys.add_key({key.low64, key.high64});
+        const XXH128_hash_t hash = XXH3_128bits(words.data(), sizeof words);
+        const DistinctKeys::Key key{hash.low64, hash.high64};
+        keys.add_key(key);
+        sums.key_sum += DistinctKeys::fold_key(key);
       }
       sums.key_count += key_words_.size();
       key_words_.clear();
@@ -175,6 +177,10 @@ void check_signatures(const Context& context, const Totals& totals, DistinctKeys
       shares_arrays(context.shard) ? bytes / (8 << 20) + 1 : bytes / slice_bytes + 1;
   if (keys.has_duplicate(sums.key_count, slice_count))
     fail_check("minimality is not proved: two subblocks of a split have equal signatures");
+  if (keys.get_compared_sum() != sums.key_sum) {
+    fail_check("minimality is not proved: the compared keys have the sum {:016x}, expected {:016x}",
+               keys.get_compared_sum(), sums.key_sum);
+  }
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -50,13 +50,17 @@ Outbox<std::uint64_t> find_repetitions(const Outbox<std::uint32_t>& messages, un
 }
 
 /// Collective. Returns whether this rank has found a duplicate among the `keys` of all ranks. Each key has a
-/// rank. The ranks first compare fingerprints, and then the whole keys that share theirs.
-bool search_keys(const Shard& shard, std::span<const Key> keys, unsigned fingerprint_bits) {
+/// rank. The ranks first compare fingerprints, and then the whole keys that share theirs. Adds the keys of
+/// all ranks to `compared_sum`.
+bool search_keys(const Shard& shard, std::span<const Key> keys, unsigned fingerprint_bits,
+                 std::uint64_t& compared_sum) {
   if (keys.size() >> kIndexBits != 0) throw_narrowing_error(keys.size(), std::uint64_t{1} << kIndexBits);
   Outbox<std::uint64_t> entries(shard.rank_count);  // A fingerprint above the index of its key.
   for (Buffer<std::uint64_t>& rank_entries : entries)
     rank_entries.reserve(keys.size() / shard.rank_count * 9 / 8);
+  std::uint64_t own_sum = 0;
   for (std::size_t index = 0; index < keys.size(); ++index) {
+    own_sum += DistinctKeys::fold_key(keys[index]);
     const std::uint64_t fingerprint = keys[index].lo & ((1U << fingerprint_bits) - 1);
     entries[choose_rank(shard, keys[index])].push_back(fingerprint << kIndexBits | index);
   }
@@ -89,7 +93,9 @@ bool search_keys(const Shard& shard, std::span<const Key> keys, unsigned fingerp
     for (const std::uint64_t index : indexes[rank])
       outbox[rank].push_back(get_entry_key(entries[rank][index]));
   }
-  Buffer<Key> received = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
+  Delivery<Key> delivery = exchange_records(shard.communicator, outbox, {.summary = {own_sum}});
+  compared_sum += sum_summaries(delivery.summaries, 0);
+  Buffer<Key> received = concatenate_messages(std::move(delivery.messages));
   sort(received.data(), received.size(), hwy::SortAscending());
   return has_equal || std::ranges::adjacent_find(received, are_equal) != received.end();
 }
@@ -181,7 +187,7 @@ bool DistinctKeys::has_duplicate(std::uint64_t total_count, std::size_t slice_co
       for (Block& block : bucket.blocks) std::exchange(block, {}).append_keys(keys);
       keys.append(std::exchange(bucket, {}).last_keys);
     }
-    has_equal |= search_keys(shard_, keys, fingerprint_bits);
+    has_equal |= search_keys(shard_, keys, fingerprint_bits, compared_sum_);
   }
   return has_equal;
 }

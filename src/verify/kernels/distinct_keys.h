@@ -18,6 +18,9 @@ class DistinctKeys {
   /// a scratch file.
   DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t max_memory_bytes);
 
+  /// Returns the term of `key` in a sum of keys.
+  static std::uint64_t fold_key(Key key) { return mix_bits(key.lo) + key.hi; }
+
   void add_key(Key key) {
     Bucket& bucket = buckets_[(key.lo >> 32) % kBucketCount];
     bucket.last_keys.push_back(key);
@@ -30,6 +33,10 @@ class DistinctKeys {
   /// Collective, and the last call. Returns true on some rank exactly if two keys are equal. `total_count` is
   /// the key count of all ranks.
   bool has_duplicate(std::uint64_t total_count, std::size_t slice_count = 1);
+
+  /// Returns the sum of the keys that has_duplicate has compared on all ranks. A key that is lost or changed
+  /// in a scratch file or a segment would hide its duplicate, so the caller compares this with its own sum.
+  std::uint64_t get_compared_sum() const { return compared_sum_; }
 
  private:
   static constexpr std::size_t kBucketCount = 16;
@@ -61,6 +68,7 @@ class DistinctKeys {
   std::size_t block_key_count_;
   ScratchWriter scratch_writer_;
   std::array<Bucket, kBucketCount> buckets_;
+  std::uint64_t compared_sum_ = 0;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

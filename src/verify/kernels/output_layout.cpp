@@ -12,7 +12,11 @@ OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_ma
     own_ends.push_back(end_state);
   }
   Outbox<StateId> ends(shard.rank_count, own_ends);
-  ends = exchange_records(shard.communicator, ends).messages;
+  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+  const Summary summary{start.rank == shard.rank ? state_map[start.index] : 0};
+  Delivery<StateId> delivery = exchange_records(shard.communicator, ends, {.summary = summary});
+  ends = std::move(delivery.messages);
+  start_state_ = to_id(delivery.summaries[start.rank][0]);
 
   std::vector<LocalCount> owned_counts(shard.rank_count);
   StateCount state_count = 0;
@@ -31,6 +35,7 @@ OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_ma
   shape_.state_count = state_count;
   local_count_ = owned_counts[shard.rank];
 
+  if (runs_.empty()) return;
   bucket_bits_ = get_bit_width(state_count / runs_.size() / 8);
   std::uint32_t run_count = 0;
   for (std::uint64_t bucket = 0; bucket <= (std::uint64_t{state_count} >> bucket_bits_) + 1; ++bucket) {

@@ -9,11 +9,13 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 class OutputLayout {
  public:
   /// Collective. Gives each chunk the output states below the largest in its share of `state_map` that no
-  /// lower chunk has. Requires that some rank has a mapped state.
+  /// lower chunk has.
   OutputLayout(const Shard& shard, std::span<const StateId> state_map);
 
   /// Without the start state.
   const Shape& get_shape() const { return shape_; }
+  /// Returns the entry of the input's start state in the state map.
+  StateId get_start_state() const { return start_state_; }
   LocalCount get_local_count() const { return local_count_; }
 
   /// For each of Shard::chunks, its possibly empty range of output states.
@@ -46,6 +48,7 @@ class OutputLayout {
   }
 
   Shape shape_;
+  StateId start_state_ = 0;
   LocalCount local_count_ = 0;
   std::vector<Chunk> ranges_;
   Buffer<Run> runs_;  ///< Ascending.
