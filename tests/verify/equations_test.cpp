@@ -26,12 +26,13 @@ Proof build_chain_proof(JumpRule rule, std::uint32_t round = 1) {
   return proof;
 }
 
-/// Claims that the rule of round 1 separates the equivalent states 1 and 2, which have loops on symbol 1.
-Proof claim_split(JumpRule rule, std::uint64_t first_value, std::uint64_t second_value) {
-  Proof proof = claim_minimal(make_automaton({{0, 1, 2}, {1, 0, 1}, {1, 0, 2}}), {{}, {0, 0}, {1, 1}});
-  proof.rules = {{1, rule, std::vector<PathLane>(rule == JumpRule::kPathHash ? 1 : 0, {1, 0})}};
-  set_record(proof, 1, {1, kValue, 0, first_value});
-  set_record(proof, 2, {1, kValue, 0, second_value});
+/// Claims that the rule of `round` separates the equivalent states 1 and 2, which have loops on symbol 1.
+Proof claim_split(JumpRule rule, std::uint64_t first_value, std::uint64_t second_value,
+                  std::uint32_t round = 1) {
+  Proof proof = claim_minimal(make_automaton({{0, 1, 2}, {1, 0, 1}, {1, 0, 2}}), {{}, {0, 0}, {1, round}});
+  proof.rules = {{round, rule, std::vector<PathLane>(rule == JumpRule::kPathHash ? 1 : 0, {1, 0})}};
+  set_record(proof, 1, {round, kValue, 0, first_value});
+  set_record(proof, 2, {round, kValue, 0, second_value});
   return proof;
 }
 
@@ -163,6 +164,17 @@ TEST(EquationsTest, RejectsArbitraryValuesOnCycle) {
     // The second value vanishes modulo the prime, and the third has the greatest length.
     for (const std::uint64_t value : {kUnit, kPathHashModulus, -kUnit})
       expect_verdict(claim_split(rule, 0, value), "equation of round 1: output state 2 has");
+  }
+}
+
+TEST(EquationsTest, RejectsArbitraryValuesUpToTheLastRound) {
+  for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kPathHash}) {
+    for (const std::uint32_t round : {127U, 128U, 1U << 16, (1U << 31) - 1, 1U << 31, UINT32_MAX - 2}) {
+      expect_verdict(claim_split(rule, 0, 0, round), "equal signatures");
+      expect_verdict(claim_split(rule, 0, kUnit, round), "output state 2 has");
+    }
+    for (const std::uint32_t round : {UINT32_MAX - 1, UINT32_MAX})
+      expect_verdict(claim_split(rule, 0, kUnit, round), "a rule has round");
   }
 }
 

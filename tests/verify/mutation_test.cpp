@@ -52,15 +52,42 @@ class MutationTest : public testing::Test {
     return verdict;
   }
 
+  /// Returns a proof of hundreds of rounds with many rules, for two copies of a chain with a few other edges.
+  Proof generate_deep_proof(StateId max_state_count) {
+    constexpr std::array kSymbolCounts{1U, 2U, 17U, 65U};
+    const std::uint32_t symbol_count = kSymbolCounts[draw_below(kSymbolCounts.size())];
+    const StateId length = max_state_count / 2 - draw_below(max_state_count / 8);
+    std::vector<std::vector<StateId>> rows(2 * length);
+    for (StateId state = 0; state < length; ++state) {
+      rows[state] = {state + 1 == length ? 1U : 0U, state + 1};
+      while (rows[state].size() <= symbol_count) rows[state].push_back(draw_below(8) == 0 ? state : 0);
+      for (const StateId value : rows[state])
+        rows[state + length].push_back(rows[state + length].empty() ? value : (value + length) % rows.size());
+    }
+    // A distance reaches only a few states, but a path hash can split the whole chain.
+    std::vector<RoundRule> rules;
+    const std::uint32_t first_hashed_round = 120 + draw_below(40);
+    for (std::uint32_t round = 1 + draw_below(140); round < first_hashed_round + 20;
+         round += 1 + draw_below(12))
+      rules.push_back(
+          {round, round < first_hashed_round ? JumpRule::kDistance : static_cast<JumpRule>(draw_below(2))});
+    return build_proof(make_automaton(rows), rules, random_());
+  }
+
   void compare_verdicts(StateId max_state_count, int input_count, int mutants_per_input) {
+    compare_verdicts([&] { return generate_proof(max_state_count); }, input_count, mutants_per_input);
+  }
+
+  void compare_verdicts(const std::function<Proof()>& generate, int input_count, int mutants_per_input,
+                        bool draws_patches = false) {
     int rejected_count = 0;
     for (int input = 0; input < input_count; ++input) {
-      const Proof original = generate_proof(max_state_count);
+      const Proof original = generate();
       for (int mutant = 0; mutant < mutants_per_input; ++mutant) {
         Proof proof = original;
         SCOPED_TRACE(fmt::format("input {}, mutant {}: {}", input, mutant, mutate_proof(proof, random_)));
         if (draw_below(8) == 0) proof.search_depths.clear();
-        StoredProof stored(proof, /*is_remote=*/draw_below(2) == 0);
+        StoredProof stored(proof, /*is_remote=*/draw_below(2) == 0, draws_patches ? &random_ : nullptr);
         const std::string verdict = get_verdict(stored);
         ASSERT_EQ(verdict == kAccepted, is_valid_proof(proof)) << verdict;
         if (verdict != kAccepted) {
@@ -93,6 +120,21 @@ class MutationTest : public testing::Test {
 
 TEST_F(MutationTest, AgreesWithNaiveCheckerOnPiecesOfFewRows) { compare_verdicts(100, 40, 25); }
 TEST_F(MutationTest, AgreesWithNaiveCheckerOnPiecesOfManyRows) { compare_verdicts(3000, 8, 25); }
+
+TEST_F(MutationTest, AgreesWithNaiveCheckerOnArbitraryPatches) {
+  compare_verdicts([&] { return generate_proof(3000); }, 8, 25, /*draws_patches=*/true);
+}
+
+TEST_F(MutationTest, AgreesWithNaiveCheckerOnLateRules) {
+  const auto generate = [&] {
+    Proof proof = generate_deep_proof(800);
+    EXPECT_GT(std::ranges::max(proof.lineage, {}, &Lineage::birth_round).birth_round, 100);
+    StoredProof stored(proof, /*is_remote=*/true);
+    EXPECT_EQ(get_verdict(stored), kAccepted);
+    return proof;
+  };
+  compare_verdicts(generate, 6, 15);
+}
 
 #ifdef NDEBUG
 // Reaches the largest pieces. Takes two minutes, and sanitizer builds are ten times slower.

@@ -46,13 +46,57 @@ Dataset store_pieces(SegmentStore& store, const PieceEnds& ends, StateId state_c
   return writer.take_segments();
 }
 
-StoredAutomaton store_rows(SegmentStore& store, const PieceEnds& ends, const Automaton& automaton) {
+/// Returns disjoint sets of symbols with one target each, in any order. They cover all symbols for which
+/// `row` differs from `reference`, which may be empty, and some others.
+std::vector<SymbolSet> draw_patches(std::span<const StateId> row, std::span<const StateId> reference,
+                                    bool allows_sets, std::mt19937& random) {
+  std::vector<SymbolSet> sets;
+  for (std::size_t symbol = 0; symbol < row.size(); ++symbol) {
+    if (!reference.empty() && row[symbol] == reference[symbol] && random() % 8 != 0) continue;
+    const std::size_t first_symbol = symbol - symbol % kSymbolsPerMask;
+    auto set = std::ranges::find_if(sets, [&](const SymbolSet& other) {
+      return allows_sets && other.first_symbol == first_symbol &&
+             row[first_symbol + std::countr_zero(other.mask)] == row[symbol] && random() % 4 != 0;
+    });
+    if (set == sets.end()) set = sets.insert(set, {0, first_symbol});
+    set->mask |= SymbolMask{1} << (symbol - first_symbol);
+  }
+  if (sets.size() < row.size()) std::ranges::shuffle(sets, random);
+  return sets;
+}
+
+/// Returns a valid form of `rows` with arbitrary references, needless patches and repeated symbol sets.
+PackedRows draw_packed_rows(const DenseRows& rows, std::mt19937& random) {
+  PackedRows packed{.symbol_count = rows.symbol_count, .labels = rows.labels, .patch_offsets = {0}};
+  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+    const std::size_t reference = row - random() % (1 + std::min<std::size_t>(row, 1U << random() % 12));
+    const bool allows_sets = packed.symbol_sets.size() + std::size_t{2} * rows.symbol_count <= UINT16_MAX;
+    const std::vector<SymbolSet> sets = draw_patches(
+        rows.get_row(row), reference == row ? std::span<const StateId>() : rows.get_row(reference),
+        allows_sets, random);
+    for (const SymbolSet& set : sets) {
+      const std::size_t symbol = set.first_symbol + std::countr_zero(set.mask);
+      const bool is_set = !std::has_single_bit(set.mask) ||
+                          (allows_sets && sets.size() < rows.symbol_count && random() % 4 == 0);
+      packed.patch_targets.push_back(rows.get_row(row)[symbol]);
+      packed.patch_symbols.push_back(is_set ? rows.symbol_count + packed.symbol_sets.size() : symbol);
+      if (is_set) packed.symbol_sets.push_back(set);
+    }
+    packed.references.push_back(reference);
+    packed.patch_offsets.push_back(packed.patch_targets.size());
+  }
+  return packed;
+}
+
+StoredAutomaton store_rows(SegmentStore& store, const PieceEnds& ends, const Automaton& automaton,
+                           std::mt19937* patch_random) {
   const auto encode_piece = [&](StateId first, StateId count) {
     DenseRows rows{automaton.rows.symbol_count};
     for (StateId state = first; state < first + count; ++state) {
       rows.labels.push_back(automaton.rows.labels[state]);
       rows.targets.append(automaton.rows.get_row(state));
     }
+    if (patch_random != nullptr) return encode_rows(draw_packed_rows(rows, *patch_random), store.is_remote());
     PackedRows packed;
     pack_rows(rows, packed);
     return encode_rows(packed, store.is_remote());
@@ -69,7 +113,7 @@ Dataset store_column(SegmentStore& store, const PieceEnds& ends, const std::vect
 
 }  // namespace
 
-StoredProof::StoredProof(const Proof& proof, bool is_remote)
+StoredProof::StoredProof(const Proof& proof, bool is_remote, std::mt19937* patch_random)
     : store(is_remote),
       input_checksum(checksum_rows(0, proof.input.rows)),
       expected_digest(digest_output(proof.output)),
@@ -77,8 +121,10 @@ StoredProof::StoredProof(const Proof& proof, bool is_remote)
   const StateId chunk_size = 1U << get_chunk_bits(proof.input.shape);
   const PieceEnds chunk_ends = list_multiples(chunk_size, proof.input.shape.state_count);
   const PieceEnds output_ends = list_output_ends(proof.state_map, chunk_size);
-  input = store_rows(store, list_multiples(chunk_size / 2, proof.input.shape.state_count), proof.input);
-  quotient = {store_rows(store, output_ends, proof.output), store_column(store, chunk_ends, proof.state_map),
+  input = store_rows(store, list_multiples(chunk_size / 2, proof.input.shape.state_count), proof.input,
+                     patch_random);
+  quotient = {store_rows(store, output_ends, proof.output, patch_random),
+              store_column(store, chunk_ends, proof.state_map),
               store_column(store, output_ends, proof.lineage),
               store_column(store, chunk_ends, proof.search_depths)};
   quotient.rules = proof.rules;

@@ -33,7 +33,8 @@ struct RunOptions {
 
 /// A Proof in a SegmentStore. The input has two pieces per chunk.
 struct StoredProof {
-  explicit StoredProof(const Proof& proof, bool is_remote = false);
+  /// With `patch_random`, the rows get arbitrary references and patches in place of those of pack_rows.
+  explicit StoredProof(const Proof& proof, bool is_remote = false, std::mt19937* patch_random = nullptr);
 
   /// Returns kAccepted or the message of the VerificationError. Expects the same verdict on all ranks.
   std::string get_verdict(const RunOptions& options = {});

@@ -5,18 +5,19 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_map)
     : shape_{.symbol_count = shard.shape.symbol_count} {
   Buffer<StateId> own_ends;
+  Summary summary{};  // Only the owner of the start state sets it.
   for (const Chunk& chunk : shard.chunks) {
+    if (const StateNumber row = shard.shape.start_state - chunk.first_state; row < chunk.state_count)
+      summary[0] = state_map.subspan(chunk.first_index)[row];
     StateId end_state = 0;
     for (const StateId output_state : state_map.subspan(chunk.first_index, chunk.state_count))
       end_state = std::max<StateId>(end_state, output_state + 1);  // kNoState wraps to 0.
     own_ends.push_back(end_state);
   }
   Outbox<StateId> ends(shard.rank_count, own_ends);
-  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
-  const Summary summary{start.rank == shard.rank ? state_map[start.index] : 0};
   Delivery<StateId> delivery = exchange_records(shard.communicator, ends, {.summary = summary});
   ends = std::move(delivery.messages);
-  start_state_ = to_id(delivery.summaries[start.rank][0]);
+  start_state_ = to_id(sum_summaries(delivery.summaries, 0));
 
   std::vector<LocalCount> owned_counts(shard.rank_count);
   StateCount state_count = 0;
