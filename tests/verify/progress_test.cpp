@@ -195,11 +195,12 @@ TEST(ProgressTest, RejectsChangedKeys) {
   std::mt19937 random(1);
   for (SegmentRef segment :
        list_saved_segments({stored.input, stored.input_checksum, stored.quotient, save})) {
-    const auto entry = std::ranges::search(save, std::as_bytes(std::span(&segment, 1)));
+    const ByteSpan reference = std::as_bytes(std::span(&segment, 1));
+    std::byte* entry = std::search(save.begin(), save.end(), reference.begin(), reference.end());
     Bytes content(segment.size);
     std::ranges::generate(content, [&] { return static_cast<std::byte>(random()); });
     segment = stored.store.put_segment(std::move(content), Retention::kScratch).get();
-    if (!entry.empty()) std::memcpy(entry.data(), &segment, sizeof segment);
+    if (entry != save.end()) std::memcpy(entry, &segment, sizeof segment);
   }
   record_progress(stored, 2, save, "the compared keys have the sum");
 }
