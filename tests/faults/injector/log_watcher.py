@@ -18,6 +18,8 @@ TRACE_PATTERNS = {
     "path_hash": ",path hash$",
     "tenth_round": ",rounds,10,",
     "sweep_split": ",splitting blocks$",
+    "index_round": ",rounds,[1-9][0-9]*,.*,$",  # Unlike a sweep round, it names no step.
+    "late_index_round": ",rounds,70,",
     "jump": ",jump",
     "jump_values": ",jump$",
     "row_shuffle": ",shuffling rows$",

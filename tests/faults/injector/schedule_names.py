@@ -10,10 +10,11 @@ from .cluster_schedules import (ADJACENT_FAULTS, SCATTERED_FAULTS, generate_disk
                                 generate_replacement_schedule, generate_unequal_schedule,
                                 generate_upgrade_schedule)
 from .long_schedule import generate_long_schedule
-from .phase_schedules import (SPLIT_SCHEDULE, JUMP_SCHEDULE, OUTPUT_SCHEDULE, RENUMBERING_SCHEDULE,
-                              generate_sweep_schedule, generate_checkpoint_schedule,
-                              generate_frequent_schedule, generate_closure_schedule, generate_phase_schedule,
-                              generate_renumbering_schedule, generate_stealing_schedule)
+from .phase_schedules import (JUMP_SCHEDULE, OUTPUT_SCHEDULE, RENUMBERING_SCHEDULE, SPLIT_SCHEDULE,
+                              SWITCH_SCHEDULE, generate_checkpoint_schedule, generate_closure_schedule,
+                              generate_frequent_schedule, generate_phase_schedule,
+                              generate_renumbering_schedule, generate_stealing_schedule,
+                              generate_sweep_schedule)
 from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
 from .schedule import FaultStep, GrowthStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
 from .spill_schedules import SCRATCH_SCHEDULE, generate_spill_schedule
@@ -74,6 +75,7 @@ NAMED_SCHEDULES = {
     "damaged_scratch": SCRATCH_SCHEDULE,
     "interrupted_output": OUTPUT_SCHEDULE,
     "interrupted_split": SPLIT_SCHEDULE,
+    "interrupted_switch": SWITCH_SCHEDULE,
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
                                          FaultStep("kill", "one", "worker", "commit", 0, True)),
                                   starts_jobs_during_repair=True),
