@@ -1,33 +1,55 @@
-# Testing the stored records and the rebuild
+# Independent test of the control plane and of the changed fault tests
 
-A model that wrote none of this code read it for differences from the seeded protocol test, and ran clusters of 1 to 4 nodes by the manual.
+The tester is a model that wrote none of the tested code. It read the changes since 9585340, and reproduced its suspicions on local clusters.
+It did write the fixes and the added tests below, and nobody else has checked those.
 
-## Found and fixed
+## Control plane
 
-| history | what happened | fix |
-| --- | --- | --- |
-| Node 0 of a cluster that grew from 1 to 3 is restored from before the growth. The others are down, and the operator runs `cluster recover`. | "All members" answered, so it continued from the old records without `--accept-data-loss`. | If a majority of the list may be outdated, silent nodes with higher IDs count. A fork that has worked looks intact, so added nodes that no store knows count as well. |
-| The same rollback of a whole machine, during the upgrade from 0.4.0. It starts first. | It wrote a member list, which the later voters lacked. They took themselves for the fork, and erased the only etcd with their jobs. | An etcd without a member list is never a fork, and its nodes adopt no list with a lower revision. The first list counts 1,024 changes for each added node, so the grown side prevails. |
-| All etcd databases are rolled back, and the stores are not. | The members refused the publications, but only until etcd's revision had caught up. Meanwhile the scheduler ran the job again from an old checkpoint, and a `cancel` that had got 503 turned the complete job into a cancelled one: its end had the lower revision. | `WriteBarrier`: no job or placement is written before a publication has completed. |
-| The survivor of an abandoned recovery of 0.4.0 starts after the upgrade. | The upgraded nodes adopted its higher generation, and then refused their own etcd. | A history without a member list contains none that has one. |
-| That survivor is upgraded together with the others. | They joined its etcd and lost their jobs. 0.4.0 had stopped this with the high-water mark. | A node follows a recovery that it has not joined only once that has a member list, and so a majority. Until then the operator chooses. |
-| A node returns to its old release. | That did not start, because the state file had lost `high_water_mark`. | The field is carried along. |
+| change | verdict |
+| --- | --- |
+| rescue from a discarded database | **Two bugs, both reproduced and fixed.** See below. |
+| leaving out nodes with busy hosts | **Two bugs, found by reading and fixed**, with unit tests. Successive jobs each left out a further twentieth, because the exclusions outlast a short job. A job that no longer fitted fell back to all reachable nodes, also those with a full disk. |
+| slow-node policy | No bug found by reading. A slow node stays if the job needs its memory. The lower median keeps both nodes of two. Nodes of different releases never compute together. |
+| flaky tests through either | None found. Leaving out needs 20 nodes, and the nodes of one test machine read the same steal time. On a virtual machine with a load of 100 to 150 on 32 cores, none of the 1,430 logs that part of the Python suite had left named a slow or avoided node. That is weak evidence: no log of an intended exclusion was among them. |
+| hedged read | No bug found by reading. The change has no test of its own. |
+| hosts file | As documented, in eight files. A file that begins with `node-a` worked in 0.4.0, and now needs the header. |
+| `warm_memory_mib` | With half of 128 and of 256 MiB, two jobs near the admission limit, 65 s apart, had no recovery. The peaks were 110 and 206 MiB. At 128 MiB the node purges the warm memory again, so the setting gains nothing there. |
 
-The barrier opens once for each start of the services, not for each term. A new coordinator that most members do not answer must reach the
-code that resigns, and every rollback restarts the services anyway.
+### The rescue
 
-## Wrong guesses
+**A deleted job returned.** A voter missed the deletion of a job by 0.4.0, and one key of another job was damaged in its database.
+The reader dropped that value silently, so the database looked diverged, not lagging, and the node rebuilt etcd with the deleted job.
+A damaged part or progress key would likewise have been left out of a rescued job. Now one wrong checksum anywhere in the file stops the rescue; the log names the jobs, and the file stays.
+No checksum covers `create_revision`, so neither a tombstone nor another ID of an accepted job counts as a divergence any more.
 
-- A flipped bit in a value could win the tie between two records of one revision. It never gets that far: values have checksums.
-- `cluster remove` could return before the change of the members is complete, and so stop a cluster of two. It did not in 4 removals.
+**An unreadable `etcd-discarded.db` made `cluster recover` fail** on its node. The rebuild now goes on without the file.
 
-These held as well: rebuilds under load, and after `add`, `remove` and a retirement; a restored voter during the upgrade; a backup of 0.4.0
-restored after a rebuild. `cluster recover` returns while etcd has one voter, which the manual now says.
+Left open, by reading. Both need a database of a release before 0.5.0:
 
-## Found by the whole suite
+- If a user deletes a job that shows as `uploading` before the rescue, its tombstone can hide another job that has this ID in the discarded database.
+- In a lagging database, a damaged `create_revision` of an unfinished upload still looks like a divergence.
 
-- **A refusal dropped the receipts of an upload.** The first refusal changes the job's record, and the coordinator then reloads its table without the unsaved receipts.
-  A refusal that a client reports now saves them first. One that a node records itself can still drop the last few, whose segments are then sent again.
-- **0.3.0 corrupted the set-up of an upgrade test,** once. After its second `cluster recover`, it logged that no two members confirm a revision: the survivor was about
-  ten revisions ahead. The upgraded nodes replaced the survivor's database as damaged, and the cluster never reported itself free of problems. The inferred cause is the commit index that 0.4.0 began to
-  rewrite, so the test now lets that member sync its log. A real cluster in that state would lose the jobs that only the survivor has; the README says so.
+## Changed tests
+
+| test | verdict |
+| --- | --- |
+| `Jumps.ContinueFromSavedDepthsAndValues` | Stricter: the same seeds and assertions, and one more run. |
+| `Jumps.CommitEachStageAfterACrash`, `ContinueEachPointerJumpingFromSavedLinks` | As strict. They lost only checkpoint version 6 and the estimated depths, whose code is deleted. |
+| `StepLimitTest` | Accepted. It covers only resumed jumps now; `FollowPaths.FailsIfDoublingDoesNotEnd` has the other step limit. |
+| `ResumesHashRoundsWithTheSameNumbering`, the crash tests of batches and vetoes | **Weaker, restored.** The first crashed from the 8th operation on, and its replacement from a quarter of the job on. `SweepRounds.NumberEquallyAfterCrashesFromTheFirstOperationsOn` has the old limits, and passes. |
+| `ResumedRounds.DoNotEvaluateTheFinalPassAgain`, the tests of the early jump | Deleted with their code. |
+| schedules `closure`, `checkpoint`, `interrupted_split` | As strict: the same workloads, seeds and delays. The last has one more kill. |
+| schedule `sweep` | **Weaker, restored.** `batch` crossed a change of the kind of round, and `sweep` does not. `interrupted_switch` kills in the first index round and in round 70. It passes, and resumed from the rounds 17 and 60. |
+| mutations `no_verification`, `wrong_merge`, `unrestored_records` | Run: the checker catches all three. |
+| `test_jobs_of_a_release_continue` | Accepted: it requires exactly one restart, the right result, and now also that the old logs are freed. |
+| `test_migration_faults.py` | Only additions. The later change to the setup of the diverged cluster keeps the assertion that it has diverged. |
+| `RefusesAnEtcdThatLacksTheRequiredHistory` | As strict: it repeats only after a timeout, and a successful read still fails it. |
+| `ReadAvoidsCorruptFragmentAndTriggersItsRepair` | Accepted: it waits for the same count. |
+| `FaultDetectorTest`, `LateRecordTest`, `ProgressTest`, the hosts file, admission, the mutants of shared code | As strict for the new designs. The first has a shorter deadline for a slow node. |
+
+The scratch files of sweep rounds are damaged only in process, by `SweepRounds.ResumeAfterDamageToScratchFiles`. No cluster schedule aims at them.
+
+## A slowdown on the way
+
+`generate layered --states 8400000 --symbols 4 --depth 300` took `minimize` 51, 40 and 44 s of processor time with the sweep rounds, and 13, 15 and 16 s at 9585340,
+alternately on four loaded cores. The job prepares the sweep, gives it up after 11 rounds, and then builds the index anyway.
