@@ -24,7 +24,7 @@ No checksum covers `create_revision`, so neither a tombstone nor another ID of a
 
 **An unreadable `etcd-discarded.db` made `cluster recover` fail** on its node. The rebuild now goes on without the file.
 
-Left open, by reading. Both need a database of a release before 0.5.0:
+Left open, each with a test in `JobRescueTest` that is expected to fail. Both need a database of a release before 0.5.0:
 
 - If a user deletes a job that shows as `uploading` before the rescue, its tombstone can hide another job that has this ID in the discarded database.
 - In a lagging database, a damaged `create_revision` of an unfinished upload still looks like a divergence.
