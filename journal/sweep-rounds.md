@@ -64,6 +64,33 @@ work: the values of a path hash beyond 16 for each new block of its round are *w
 The sweeps end once that exceeds 1, or the touches exceed 24. So any input loses at most the regions, 64 sweeps, 25 keys a state, the closures' own bound,
 and one path hash beyond those limits. The large `layered` then took 55 processor seconds, against 53 in 0.4.0 (both with system time).
 
+## Scattered targets
+The limit of 12 distinct targets a row says nothing for 8 symbols, so shuffled chains took sweep rounds. Their regions, sweeps and the check of their closures
+miss the cache on every edge. Counting ranges of 16 targets separates them from the rule sets, in one sampled chunk of each input:
+
+| input | distinct targets a row | ranges a row |
+| --- | ---: | ---: |
+| `product`, `mixed`, two independent generators | 1.0 to 1.7 | 0.06 to 0.12 |
+| a product of Snort rules; `ids` with 64 and 4 symbols | 2.1; 3.4; 1.7 | 0.36; 0.44; 0.68 |
+| `literal`, `counter`, `sink` with 8 symbols | 1.4; 1.4; 3.3 | 1.4; 1.4; 3.1 |
+
+With over one range a row, the sweeps start at 2^26 states. They are not omitted altogether: `literal` takes 5 of them in place of 1,001 index rounds, and a round
+costs three exchanges on a cluster. The factor 8 is a judgement, not a measured crossover. It also bounds a misjudged rule set, whose ranges may grow with its size.
+
+Processor seconds (user and system) of `minimize --threads 2`, in three alternating runs on a loaded machine. The inputs have 8.5 million states and 8 symbols;
+`layered` has 8.4 million, 4 symbols and depth 300.
+
+| input | 0.4.0 | sweep rounds | with this rule |
+| --- | ---: | ---: | ---: |
+| `counter` | 22.8 to 25.0 | 27.0 to 29.0 | 12.4 to 15.0 |
+| `literal` | 14.1 to 16.6 | 26.5 to 30.2 | 13.1 to 16.1 |
+| `sink` | 17.8 to 20.3 | 34.9 to 38.2 | 15.2 to 20.2 |
+| `layered` | 15.7 to 16.9 | 48.4 to 51.2 | 11.6 to 13.5 |
+
+`mixed` has clustered targets, and still takes 18.8 seconds against 11.4 (single runs).
+
+The estimate cannot see the ranges, so it charges index rounds up to 2^26 states to every input of 2 stored bytes a state or more. That includes `ids`.
+
 ## Commits
 A cut is committed by a later split, so a fault repeats up to two rounds. Waiting for each commit would add a storage round trip and up to two operations
 to every round. That is done only where a rank has 2^23 states, and a round takes seconds anyway.

@@ -40,7 +40,14 @@ std::uint64_t estimate_search_memory(std::uint64_t state_count, std::uint64_t pa
                   kForestMemoryPerPatch * std::min(patch_count, kMaxForestPatchesPerState * state_count));
 }
 
-/// Whether the job will run sweep rounds. It decides by the distinct targets, which are fewer than the
+/// Returns the least state count from which an input like `input` is expected to run sweep rounds.
+std::uint64_t estimate_min_swept_state_count(const InputStatistics& input) {
+  constexpr std::uint64_t kMinScatteredBytesPerState = 2;  // A scattered target does not compress.
+  const bool may_be_scattered = input.input_bytes >= kMinScatteredBytesPerState * input.shape.state_count;
+  return RefineOptions().min_swept_state_count * (may_be_scattered ? kScatteredSweepFactor : 1);
+}
+
+/// Whether the job may run sweep rounds. It decides by the distinct targets, which are fewer than the
 /// patches.
 bool expects_sweep_rounds(const InputStatistics& input) {
   constexpr std::uint64_t kMaxPatchesPerState = 12;
@@ -96,7 +103,8 @@ ResourceEstimate estimate_for_patches(const InputStatistics& input) {
   if (expects_sweep_rounds(input)) {
     // The buffers of the ranks do not shrink with the input, so it needs no less than the largest unswept
     // one.
-    const std::uint64_t min_bytes = memory_bytes / state_count * RefineOptions().min_swept_state_count;
+    const std::uint64_t min_bytes =
+        memory_bytes / state_count * std::min(state_count, estimate_min_swept_state_count(input));
     memory_bytes = std::clamp(estimate_sweep_memory(input), min_bytes, memory_bytes);
     scratch_bytes += kSweepScratchPerState * state_count;
   }

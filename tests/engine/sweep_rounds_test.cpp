@@ -217,6 +217,21 @@ TEST(SweepRounds, EndEarlyIfPathHashesGainLittle) {
   EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
 }
 
+TEST(SweepRounds, NeedMoreStatesIfTargetsAreScattered) {
+  constexpr std::uint32_t kStateCount = 30000;
+  RandomEngine random(1);
+  const auto has_sweep_rounds = [&](const char* family, std::uint64_t min_swept_state_count) {
+    const Automaton input =
+        make_generator({.family = family, .state_count = kStateCount, .symbol_count = 4, .depth = 50})
+            ->generate_automaton();
+    return check_automaton(input, {.min_swept_state_count = min_swept_state_count}, random)
+               .sweep_schedule.first_index_round != 0;
+  };
+  EXPECT_TRUE(has_sweep_rounds("mixed", kStateCount));
+  EXPECT_FALSE(has_sweep_rounds("random", kStateCount / kScatteredSweepFactor + 1));
+  EXPECT_TRUE(has_sweep_rounds("random", kStateCount / kScatteredSweepFactor));
+}
+
 TEST(SweepRounds, AreOmittedInLaterAttempts) {
   RandomEngine random(1);
   const Automaton input = make_generator({.family = "ids", .state_count = 3000})->generate_automaton();

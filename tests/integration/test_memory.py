@@ -140,10 +140,10 @@ def test_large_rule_set_fits_60_bytes_a_state(start_small_cluster, dfamin, tmp_p
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="a deep input needs more memory than it is admitted with (docs/memory.md)")
 def test_large_deep_input_fits_the_least_limit(start_small_cluster, dfamin, tmp_path):
-    path = tmp_path / "layered.dfa.zst"
-    dfamin.run("generate", "layered", "--states", 20_000_000, "--symbols", 2, "--depth", 3000, "-o", path)
+    path = tmp_path / "mixed.dfa.zst"
+    dfamin.run("generate", "mixed", "--states", 20_000_000, "--symbols", 4, "--depth", 200, "-o", path)
     cluster = start_small_cluster(1, get_least_limit_mib(dfamin, path, 1), thread_count=2)
-    cluster.run("submit", "deep", path)
+    cluster.run("submit", "deep", path, "--jumps", "off")
 
     def read_status():
         return cluster.run_json("status", "deep", exit_code=None)

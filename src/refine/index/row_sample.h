@@ -8,4 +8,8 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 /// function of the automaton alone, so it may decide about block numbers.
 bool has_shared_targets(const RefineContext& context);
 
+/// Collective. Whether a pass over the rows that reads a word of each target misses the cache at most once a
+/// row. Also a function of the automaton alone.
+bool has_clustered_targets(const RefineContext& context);
+
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

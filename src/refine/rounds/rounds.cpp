@@ -29,6 +29,12 @@ StateId count_reachable_states(const Shard& shard, const Bitmap& is_reachable) {
   return all_reduce_value(shard.communicator, count);
 }
 
+/// Collective.
+bool has_sweep_locality(const RefineContext& context) {
+  return context.shard.shape.state_count / kScatteredSweepFactor >= context.options.min_swept_state_count ||
+         has_clustered_targets(context);
+}
+
 }  // namespace
 
 Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
@@ -38,7 +44,7 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   const auto restore = [&] { return restore_partition(rounds, is_reachable); };
   if (rounds.is_stable()) return restore();
   const bool is_compressible = has_shared_targets(context);
-  if (!is_compressible || !allows_sweep_round(context))
+  if (!is_compressible || !allows_sweep_round(context) || !has_sweep_locality(context))
     return run_index_rounds(rounds, restore, indexes, is_compressible);
 
   indexes.clear();
