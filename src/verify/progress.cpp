@@ -10,7 +10,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
 /// Progress of another version is ignored.
-constexpr std::uint32_t kProgressVersion = 10;
+constexpr std::uint32_t kProgressVersion = 11;
 
 Bytes encode_rules(std::span<const RoundRule> rules) {
   ByteWriter writer;
@@ -63,6 +63,7 @@ Bytes Progress::State::encode_state() const {
   writer.write_value(header);
   writer.write_value(std::array{input.position, signatures.position});
   writer.write_value(input.sums);
+  writer.write_value(input.unproved_sum);
   writer.write_value(signatures.sums);
   writer.write_array(key);
   write_dataset(writer, input.unproved_states, kIdWidth);
@@ -76,6 +77,7 @@ Progress::State Progress::State::decode_state(ByteSpan encoded) {
   state.input.position = reader.read_value<StateId>();
   state.signatures.position = reader.read_value<StateId>();
   state.input.sums = reader.read_value<InputSums>();
+  state.input.unproved_sum = reader.read_value<std::uint64_t>();
   state.signatures.sums = reader.read_value<SignatureSums>();
   state.key = reader.read_array<MultisetKey>();
   state.input.unproved_states = read_dataset(reader, kIdWidth);

@@ -44,7 +44,9 @@ struct Totals {
 struct SavedInput {
   StateId position = 0;
   InputSums sums;
-  Dataset unproved_states;  ///< Of ReachabilityCheck.
+  // Of ReachabilityCheck.
+  Dataset unproved_states;
+  std::uint64_t unproved_sum = 0;
 };
 
 struct SavedSignatures {

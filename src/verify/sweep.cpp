@@ -88,7 +88,7 @@ class Sweep {
       input = {position, totals.input};
       if (position != kNoState) {
         context_.task.begin_save();
-        input.unproved_states = checker_.reachability->write_unproved_states();
+        checker_.reachability->save_unproved_states(input);
       }
     }
     const bool saves_keys = position != kNoState && is_worth_saving_keys(totals);

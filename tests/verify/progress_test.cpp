@@ -205,6 +205,18 @@ TEST(ProgressTest, RejectsChangedKeys) {
   record_progress(stored, 2, save, "the compared keys have the sum");
 }
 
+TEST(ProgressTest, RejectsChangedUnprovedStates) {
+  StoredProof stored(build_proof(make_cycle(16)));
+  const std::vector<Bytes> saves = record_progress(stored, 1, {}, kAccepted);
+  record_progress(stored, 2, saves.at(0), kAccepted);
+  // The first position, with the fewer unproved states of a later one.
+  constexpr std::size_t kPrefixSize =
+      kSignaturePositionOffset + sizeof(StateId) + sizeof(verify::InputSums) + sizeof(std::uint64_t);
+  Bytes save = saves.at(4);
+  std::copy_n(saves[0].begin(), kPrefixSize, save.begin());
+  record_progress(stored, 2, save, "the saved unproved states have the sum");
+}
+
 TEST(ProgressTest, IgnoresProgressOfAnotherQuotient) {
   Proof proof = build_proof(make_doubled_automaton());
   StoredProof correct(proof);

@@ -7,13 +7,31 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
+/// Collective. Returns a sum over the states of all ranks whose element of `flags` is set.
+std::uint64_t sum_flagged_states(const Shard& shard, std::span<const std::uint32_t> flags) {
+  std::uint64_t sum = 0;
+  for (const Chunk& chunk : shard.chunks) {
+    for (RowOffset row = 0; row < chunk.state_count; ++row)
+      sum += flags[chunk.first_index + row] * (mix_bits(chunk.first_state + row) | 1);
+  }
+  return sum_summaries(exchange_summaries(shard.communicator, {sum}), 0);
+}
+
+/// Collective. A flag that is lost in the coding or in storage would let an unreachable state pass.
+Buffer<std::uint32_t> read_saved_flags(const Shard& shard, const SavedInput& saved) {
+  Buffer<std::uint32_t> flags = read_column<std::uint32_t>(shard, saved.unproved_states);
+  if (const std::uint64_t sum = sum_flagged_states(shard, flags); sum != saved.unproved_sum)
+    fail_check("the saved unproved states have the sum {:016x}, expected {:016x}", sum, saved.unproved_sum);
+  return flags;
+}
+
 /// Collective. Returns 1 for each local state that still needs a predecessor.
 Buffer<std::uint8_t> find_unproved_states(const Context& context, std::span<const StateId> state_map,
                                           std::span<const SearchDepth> depths) {
   const Shard& shard = context.shard;
   const SavedInput& saved = context.progress.get_saved_input();
   Buffer<std::uint32_t> saved_flags;
-  if (saved.position != 0) saved_flags = read_column<std::uint32_t>(shard, saved.unproved_states);
+  if (saved.position != 0) saved_flags = read_saved_flags(shard, saved);
   Buffer<std::uint8_t> flags(shard.local_state_count);
   for (const Chunk& chunk : shard.chunks) {
     for (RowOffset row = 0; row < chunk.state_count; ++row) {
@@ -140,11 +158,12 @@ void ReachabilityCheck::check_all_proved() const {
   }
 }
 
-Dataset ReachabilityCheck::write_unproved_states() const {
+void ReachabilityCheck::save_unproved_states(SavedInput& saved) const {
   Buffer<std::uint32_t> flags(shard_.local_state_count);
   for (const Chunk& chunk : shard_.chunks)
     std::ranges::transform(is_unproved_.select_chunk(chunk), &flags[chunk.first_index], read_flag);
-  return write_column<std::uint32_t>(shard_, flags, Retention::kSave);
+  saved.unproved_states = write_column<std::uint32_t>(shard_, flags, Retention::kSave);
+  saved.unproved_sum = sum_flagged_states(shard_, flags);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -36,8 +36,8 @@ class ReachabilityCheck {
   /// Requires an exchange after the last map_targets of any rank.
   void check_all_proved() const;
 
-  /// Collective. Returns a value for SavedInput::unproved_states.
-  Dataset write_unproved_states() const;
+  /// Collective. Sets the `unproved_states` and the `unproved_sum` of `saved`.
+  void save_unproved_states(SavedInput& saved) const;
 
  private:
   void find_source_depths(const InputPiece& piece, std::span<SearchDepth> source_depths) const;
