@@ -7,3 +7,132 @@
    the customer's share of 5 million states each are the fewest on which the routes have two hops and the tail has the same form.
 2. **Which steps of the new engine cost most where messages and barriers are real?** The same 100 machines, while there is time to act on the answer.
 3. **Does the new engine keep its gain on the full job?** 400 machines and 2 billion states, the engine before and after, on the same machines.
+
+## The main job at full size
+
+`generate product --states 2000000000 --reduction 1.7 --seed 9`, a seed that nothing was tuned on, as 400 edge lists on 400 virtual machines of 2 cores and 8 GiB.
+Each engine ran once, the old one first, on the same machines and with default settings. Both gave the known 1.2 billion states and the same digest.
+
+| | hash rounds and batches (`9585340`, with the new trace columns) | sweep rounds (`48ee33de`) | limit |
+| --- | ---: | ---: | ---: |
+| first uploaded byte to a verified result, s | **201** | **115** | about 10 |
+| of that, until the job was accepted | 14 | 20 | |
+| rounds; collective operations | 761; 1,148 | 19; 251 | |
+| processor time of a node after the upload, s | 49 | 43 | 3 |
+| sent by a node after the upload, MB | 972 | 1,039 | 350 |
+| workers | 400 | 380 | |
+
+**The limit** adds three times, because the machines' network runs on their cores. It is an estimate from rates that were measured apart from the job.
+
+| resource | count | rate | s |
+| --- | --- | --- | ---: |
+| processor | 0.84 µs a state, upload included: the bytes, random reads and sorted keys of a lean engine | 800 cores | 2.1 |
+| network | 80 bytes a state: input and output stored with parity and read once, and 45 of keys and changes | 80 MB/s a machine | 5 |
+| barriers | 150 exchanges | 19 ms on idle machines | 2.9 |
+
+### Upload and single requests
+
+| | 50% of the machines, s | 90% | 99% | last | a core of the first 90%: busy, s | stolen | disk | idle |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| old | 6.4 | 6.4 | 9.0 | 11.8 | 3.5 | 0.6 | 0.0 | 2.0 |
+| new | 8.5 | 11.1 | 15.0 | 18.8 | 5.4 | 0.8 | 0.2 | 1.1 |
+
+The last five uploaders of the new run lost 6 to 8 s of each core to their hosts. All its uploaders spent 6 s in the kernel, against 1 s in the old run. We suspect that the first job
+had pushed the parts out of the page cache, so the two rows do not compare the programs. With fresh parts on 100 machines, the new upload was accepted after 5.5 s and the old one after 6.9.
+
+`dfamin status` during the new job, 100 times from one machine: 228 ms typical, 724 ms for the 99th, 740 ms at most.
+
+### The phases with sweep rounds
+
+[docs/tracing.md](../docs/tracing.md#the-long-tail) defines the columns. They are seconds, summed over the operations of a phase. `index` builds the sweep graph and the regions.
+`end` minus `last` is the sending and decoding after the last arrival; what is sent before that shows as waiting for a `core`.
+
+| arrival | operations | 50% | 90% | last | end |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| load | 13 | 0.6 | 0.9 | 2.4 | 2.9 |
+| reachability | 10 | 0.2 | 0.3 | 0.8 | 1.1 |
+| index | 42 | 2.7 | 4.2 | 11.3 | 14.0 |
+| rounds | 154 | 10.9 | 18.4 | 45.2 | 54.0 |
+| output | 8 | 1.9 | 2.9 | 6.2 | 6.8 |
+| verification | 24 | 9.8 | 11.5 | 14.7 | 15.9 |
+| total | 251 | 26.1 | 38.3 | 80.6 | 94.7 |
+
+| up to the 90% | computing | core | host | lookups | storage | other ranks | disk | steal |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| load | 0.1 | 0.1 | 0.1 | 0 | 0.3 | 0.3 | 0.0 | 0.3 |
+| reachability | 0.1 | 0.0 | 0.0 | 0 | 0 | 0.1 | 0 | 0.1 |
+| index | 2.1 | 0.4 | 0.1 | 0 | 0.0 | 1.5 | 0.0 | 1.2 |
+| rounds | 7.1 | 3.2 | 0.5 | 0 | 0.0 | 7.6 | 0.0 | 5.4 |
+| output | 0.9 | 0.6 | 0.1 | 0.3 | 0.0 | 1.0 | 0.0 | 0.6 |
+| verification | 2.6 | 2.0 | 1.3 | 0.9 | 2.8 | 1.9 | 0.0 | 1.7 |
+| total | 12.9 | 6.4 | 2.1 | 1.2 | 3.1 | 12.5 | 0.1 | 9.3 |
+
+| the last node | slower processor | more work | more core | more host | more lookups | more storage |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| load | 0.0 | 0.2 | 0.3 | 1.3 | 0 | -0.1 |
+| reachability | 0.1 | 0.1 | 0.2 | 0.2 | 0 | 0.0 |
+| index | 1.0 | 1.6 | 3.2 | 2.9 | 0 | 0.0 |
+| rounds | 3.8 | 5.7 | 16.9 | 8.0 | 0 | 0.0 |
+| output | 0.4 | 0.5 | 2.3 | 1.0 | 0.0 | 0.0 |
+| verification | 1.2 | 0.5 | 2.1 | -0.6 | 0.4 | 1.3 |
+| total | 6.4 | 8.6 | 25.0 | 12.8 | 0.4 | 1.2 |
+
+### The phases with the old engine
+
+| arrival | operations | 50% | 90% | last | end |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| load | 13 | 1.0 | 1.5 | 2.6 | 2.9 |
+| reachability | 10 | 0.4 | 0.5 | 1.1 | 1.4 |
+| index | 10 | 1.1 | 1.5 | 4.1 | 4.3 |
+| rounds | 1000 | 11.8 | 26.8 | 105.3 | 151.4 |
+| output | 13 | 2.5 | 3.4 | 5.9 | 6.6 |
+| verification | 102 | 6.9 | 8.6 | 15.8 | 20.4 |
+| total | 1148 | 23.6 | 42.3 | 134.8 | 187.0 |
+
+| up to the 90% | computing | core | host | lookups | storage | other ranks | disk | steal |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| load | 0.1 | 0.2 | 0.2 | 0 | 0.5 | 0.5 | 0.0 | 0.4 |
+| reachability | 0.3 | 0.1 | 0.0 | 0 | 0 | 0.1 | 0 | 0.1 |
+| index | 0.9 | 0.1 | 0.0 | 0 | 0.0 | 0.4 | 0.0 | 0.3 |
+| rounds | 8.0 | 3.6 | 0.7 | 0 | 0.1 | 14.4 | 0.2 | 16.0 |
+| output | 0.9 | 0.7 | 0.1 | 0.6 | 0.0 | 1.1 | 0.0 | 0.6 |
+| verification | 2.3 | 1.0 | 0.5 | 2.6 | 0.3 | 1.9 | 0.0 | 1.9 |
+| total | 12.6 | 5.6 | 1.5 | 3.3 | 0.9 | 18.4 | 0.2 | 19.2 |
+
+| the last node | slower processor | more work | more core | more host | more lookups | more storage |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| load | 0.0 | 0.1 | 0.7 | 1.0 | 0 | -0.2 |
+| reachability | 0.2 | 0.1 | 0.2 | 0.3 | 0 | 0.0 |
+| index | 0.5 | 0.4 | 0.9 | 1.2 | 0 | 0.0 |
+| rounds | 3.4 | 27.3 | 39.6 | 23.3 | 0 | -0.1 |
+| output | 0.2 | 0.2 | 2.4 | 0.7 | -0.1 | 0.1 |
+| verification | 0.2 | 1.1 | 2.0 | 2.4 | 3.2 | 0.1 |
+| total | 4.5 | 29.1 | 45.9 | 28.7 | 3.1 | -0.1 |
+
+## What stands in the way
+
+1. **The tail: 42 of 95 s.** The 90th percentile reaches the operations after 38 s, and the last node after 81. The last one mostly waits for a core or for its host (38 s more than the median), and it is
+   another machine each time: without the worst 5%, chosen in hindsight, a replay of the trace still takes 69 s of those 81. So excluding more machines cannot remove it. Each step costs three to six times its median
+   processor time. Only less work, fewer steps, or work that moves within a step can.
+2. **Bytes, which cost cores.** A node sends 198 bytes a state, where 100 machines send 157, probably because the routes relay more. The keys and replies of the splits are a third of that. A mean rank
+   waits 6.4 s for a core, half as long as it computes.
+3. **Processor time: 8 µs a state,** against 2 to 3 in a single process. The splits take 26 s of the wall time, closures 13, regions 13, the changes 10 and the verifier's sweep 12.
+4. **The verifier's sweep waits** for 7 of its 9 s: for lookups, which background threads make and the table partly counts as storage, and for cores. The busiest node answers twice the mean.
+
+The new engine removed the operations (78% fewer), and with them 92 s. It did not reduce the processor time or the bytes, and those are next.
+
+## On 100 machines
+
+500 million states, single runs on two sets of machines.
+
+| input | engine | s | rounds | operations | the slowest node's delay, s |
+| --- | --- | ---: | ---: | ---: | ---: |
+| `product` | `9585340` | 101 | 293 | 984 | 6 |
+| `product` | `dcd175b7` | 72 | 21 | 269 | 25 |
+| the second independent generator | `dcd175b7` | 96 | 31 | 344 | 30 |
+
+- **Wrong guess:** from the first run we concluded that leaving out slow machines gains at most 7%. The next set had one machine whose host took half of its time, and it cost 10 s net. That led to the
+  rule of [slow-nodes.md](slow-nodes.md). On 400 machines the rule reached its cap of 20 nodes; whether that helped is not measured.
+- The second generator spent 12 s in reachability, and 20 rounds on 0.03% of its blocks. Neither was run again at that size.
+
+The three clusters cost 16, 22 and 174 core-hours.

@@ -4,7 +4,7 @@ import struct
 
 import pytest
 
-FAMILIES = ["ids", "sink", "random", "counter", "literal", "layered", "cycle", "fibonacci", "mixed", "product"]
+FAMILIES = ["ids", "sink", "random", "counter", "literal", "layered", "cycle", "fibonacci", "mixed"]
 MAX_STATE_COUNT = 2**32 - 2
 
 
@@ -13,6 +13,7 @@ MAX_STATE_COUNT = 2**32 - 2
     *(["mixed", "--states", 40_000 + index, "--depth", 300, "--numbering", numbering]
       for index, numbering
       in enumerate(["breadth-first", "depth-first", "interleaved", "hashed", "sharded"])),
+    ["product", "--states", 300_011, "--depth", 300, "--reduction", 1.7],
     ["ids", "--states", 2_100_005, "--symbols", 4],  # Three flag sets.
     ["ids", "--states", 2_100_003, "--symbols", 4, "--reduction", 2.5],  # Two flag sets, two line numbers.
 ], ids=lambda arguments: f"{arguments[0]}-{arguments[2]}")
