@@ -116,7 +116,7 @@ had pushed the parts out of the page cache, so the two rows do not compare the p
    processor time. Only less work, fewer steps, or work that moves within a step can.
 2. **Bytes, which cost cores.** A node sends 198 bytes a state, where 100 machines send 157, probably because the routes relay more. The keys and replies of the splits are a third of that. A mean rank
    waits 6.4 s for a core, half as long as it computes.
-3. **Processor time: 8 µs a state,** against 2 to 3 in a single process. The splits take 26 s of the wall time, closures 13, regions 13, the changes 10 and the verifier's sweep 12.
+3. **Processor time: 8 µs a state.** The splits take 26 s of the wall time, closures 13, regions 13, the changes 10 and the verifier's sweep 12.
 4. **The verifier's sweep waits** for 7 of its 9 s: for lookups, which background threads make and the table partly counts as storage, and for cores. The busiest node answers twice the mean.
 
 The new engine removed the operations (78% fewer), and with them 92 s. It did not reduce the processor time or the bytes, and those are next.
