@@ -101,13 +101,16 @@ def find_epochs(directory: Path, selected_job: str | None) -> dict[tuple[int, st
     return dict(sorted(epochs.items()))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def parse_arguments(description: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("directory", type=Path, help="searched recursively for JOB.EPOCH.NODE.trace.csv")
     parser.add_argument("--job", help="only this job")
     parser.add_argument("--by", choices=LABELS, default="phase", help="the grouping (default: phase)")
-    arguments = parser.parse_args()
+    return parser.parse_args()
 
+
+def main() -> None:
+    arguments = parse_arguments(__doc__)
     for (epoch_id, job), files in find_epochs(arguments.directory, arguments.job).items():
         operations = read_operations(files)
         groups = defaultdict(list)

@@ -1,14 +1,12 @@
 #!/usr/bin/env python3
 """Shows when the nodes reach the operations of a job, and why the last are last. See docs/tracing.md."""
 
-import argparse
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from pathlib import Path
 from statistics import fmean, median
 
-from summarize_trace import LABELS, find_epochs, merge_rows, read_rows
+from summarize_trace import LABELS, find_epochs, merge_rows, parse_arguments, read_rows
 
 Row = dict[str, str]
 Seconds = dict[str, float]
@@ -72,12 +70,7 @@ def print_tables(groups: dict[str, list[Seconds]]) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="searched recursively for JOB.EPOCH.NODE.trace.csv")
-    parser.add_argument("--job", help="only this job")
-    parser.add_argument("--by", choices=LABELS, default="phase", help="the grouping (default: phase)")
-    arguments = parser.parse_args()
-
+    arguments = parse_arguments(__doc__)
     for (epoch_id, job), files in find_epochs(arguments.directory, arguments.job).items():
         operations = read_rows(files)
         if not operations:
