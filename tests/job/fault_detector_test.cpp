@@ -302,6 +302,26 @@ TEST_F(FaultDetectorTest, KeepsASlowNodeForWhichNoOtherWaits) {
   EXPECT_FALSE(simulate_epoch(600, compute_with_pauses, compute_without_waiting));
 }
 
+TEST(FaultDetector, ExcludesOneOfTwoNodesIfOnlyTheOtherWaits) {
+  const ClusterView view = make_view(2);
+  FaultDetector detector(make_running_job(view), 0, kStepSeconds);
+  std::array<WorkerReport, 2> reports;
+  std::optional<Fault> fault;
+  for (int step = 0; step < 5 / kStepSeconds && !fault; ++step) {
+    compute_normally(reports[0]);
+    compute_with_pauses(reports[1]);
+    reports[1].counters.waiting_seconds = 0;
+    for (NodeId node_id = 0; node_id < reports.size(); ++node_id) {
+      WorkerReport& report = reports.at(node_id);
+      report.has_joined = true;
+      report.counters.clock_seconds += kStepSeconds;
+      detector.record_report(node_id, report);
+    }
+    fault = detector.detect_fault(kStepSeconds, view);
+  }
+  EXPECT_THAT(fault, Optional(Field(&Fault::suspects, ElementsAre(1))));
+}
+
 TEST_F(FaultDetectorTest, OnlyRecentExclusionsOfSlowNodesDelayTheNext) {
   const auto find_slow_node = [&](int seconds) {
     return simulate_epoch(seconds, compute_with_pauses, compute_normally);

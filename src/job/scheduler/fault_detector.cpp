@@ -366,8 +366,10 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
                                          }));
   const std::vector<NodeId> stragglers = find_stragglers();
 
-  EpochSample sample{elapsed_seconds, compute_median(&Member::waiting_fraction),
-                     members_.at(root_node_).report.commit_count};
+  // The upper median, because a slow node waits least, and may be one of only two.
+  const double waiting_fraction =
+      -compute_median([](const Member& member) { return -member.waiting_fraction; });
+  EpochSample sample{elapsed_seconds, waiting_fraction, members_.at(root_node_).report.commit_count};
   for (auto& [node_id, member] : members_) {
     const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction;
     const bool has_busy_host = (1 - member.steal_fraction) * kContentionFactor < unstolen_fraction;
