@@ -19,19 +19,37 @@ void PathHash::for_each_active_target(std::size_t lane, auto visit) const {
 
 /// Requires a chunk with a state without kIsAlone.
 std::span<const Slot> PathHash::find_targets(const Chunk& chunk, std::size_t lane) const {
-  if (lane != 0 || first_targets_.empty()) return graph_.find_targets(chunk, lanes_[lane].symbol);
-  return std::span(first_targets_).subspan(chunk.first_index, chunk.state_count);
+  const Buffer<Slot>& targets = cached_targets_[lanes_[lane].symbol];
+  if (targets.empty()) return graph_.find_targets(chunk, lanes_[lane].symbol);
+  return std::span(targets).subspan(chunk.first_index, chunk.state_count);
+}
+
+void PathHash::cache_targets() {
+  constexpr std::uint64_t kAmpleBytesPerState = 96;
+  // More would exceed the peak of the split, and so touch fresh pages.
+  constexpr std::uint64_t kMaxCachedBytesPerState = 6 * sizeof(Slot);
+  std::uint64_t cached_bytes_per_state = 0;
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+    if (cached_bytes_per_state == kMaxCachedBytesPerState ||
+        shard_.memory.get_spare_bytes((kAmpleBytesPerState + cached_bytes_per_state) *
+                                      shard_.local_state_count) == 0)
+      return;
+    if (!cached_targets_[lanes_[lane].symbol].empty()) continue;
+    Buffer<Slot> targets(shard_.local_state_count);
+    for_each_active_target(lane, [&](LocalIndex index, Slot target) { targets[index] = target; });
+    cached_targets_[lanes_[lane].symbol] = std::move(targets);
+    cached_bytes_per_state += sizeof(Slot);
+  }
 }
 
 PathHash::PathHash(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
                    std::vector<PathLane> lanes)
-    : shard_(shard), graph_(graph), states_(states), lanes_(std::move(lanes)) {
-  constexpr std::uint64_t kAmpleBytesPerState = 96;
-  if (shard.memory.get_spare_bytes(kAmpleBytesPerState * shard.local_state_count) > 0) {
-    Buffer<Slot> targets(shard.local_state_count);
-    for_each_active_target(0, [&](LocalIndex index, Slot target) { targets[index] = target; });
-    first_targets_ = std::move(targets);
-  }
+    : shard_(shard),
+      graph_(graph),
+      states_(states),
+      lanes_(std::move(lanes)),
+      cached_targets_(shard.shape.symbol_count) {
+  cache_targets();
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
     Bitmap is_target(graph.get_slot_count());
     // Most targets are marked already, and a store would delay the next load of its word.

@@ -39,6 +39,7 @@ class PathHash {
     RankedBitmap slots;
   };
 
+  void cache_targets();
   std::span<const Slot> find_targets(const Chunk& chunk, std::size_t lane) const;
   void for_each_active_target(std::size_t lane, auto visit) const;
   std::size_t count_requests() const;
@@ -52,7 +53,9 @@ class PathHash {
   const SweepStates& states_;
   std::vector<PathLane> lanes_;
   std::vector<LaneRequests> lane_requests_;
-  Buffer<Slot> first_targets_;  ///< Those of lane 0, which three passes read. Empty if memory is short.
+  /// By symbol: the targets, which three passes read. Empty for a symbol without a lane, or if memory is
+  /// short.
+  std::vector<Buffer<Slot>> cached_targets_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
