@@ -71,11 +71,15 @@ SymbolVotes count_votes(const Shard& shard, const SweepGraph& graph, const Sweep
                         std::span<const std::uint32_t> ranking) {
   const StateId* child_indexes = states.child_indexes.data();
   Bitmap was_renumbered(graph.get_slot_count());
-  for (Slot slot = 0; slot < graph.get_slot_count(); ++slot) {
-    const bool is_set = slot < shard.local_state_count
-                            ? (states.flags[LocalIndex(slot)] & kWasRenumbered) != 0
-                            : child_indexes[slot] != 0;
-    was_renumbered.get_word(slot / Bitmap::kWordBits) |= std::uint64_t{is_set} << slot % Bitmap::kWordBits;
+  const std::size_t slot_count = graph.get_slot_count();
+  for (std::size_t first = 0; first < slot_count; first += Bitmap::kWordBits) {
+    std::uint64_t word = 0;
+    for (std::size_t slot = std::min(first + Bitmap::kWordBits, slot_count); slot-- > first;) {
+      const bool is_set = slot < states.flags.size() ? (states.flags[LocalIndex(slot)] & kWasRenumbered) != 0
+                                                     : child_indexes[slot] != 0;
+      word = 2 * word + std::uint64_t{is_set};
+    }
+    was_renumbered.get_word(first / Bitmap::kWordBits) = word;
   }
   SymbolVotes votes(shard.shape.symbol_count);
   for (std::uint32_t first_symbol = 0; first_symbol < shard.shape.symbol_count; first_symbol += kMaskBits) {

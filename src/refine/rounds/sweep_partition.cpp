@@ -29,6 +29,13 @@ unsigned choose_weight_shift(const Shape& shape) {
   return get_bit_width(2 * state_count / (UINT32_MAX - state_count));
 }
 
+/// Sets kWasRenumbered from the child indexes of the local states, and clears those.
+void retire_child_indexes(SweepStates& states) {
+  StateId* child_index = states.child_indexes.data();
+  for (std::uint8_t& flags : states.flags)
+    flags |= std::exchange(*child_index++, 0) != 0 ? kWasRenumbered : 0;
+}
+
 }  // namespace
 
 SweepPartition::SweepPartition(const RefineContext& context, const Regions& regions, Slot slot_count,
@@ -70,46 +77,50 @@ void SweepPartition::store_parent_blocks() {
 LocalCount SweepPartition::apply_split(BlockSplit& split, RoundLog& log) {
   stored_parents_.take_values().swap(states_.parent_blocks);
   states_.source_radii.assign(shard_.local_state_count, 0);
-  BlockId* const blocks = states_.blocks.data();
-  BlockId* const parent_blocks = states_.parent_blocks.data();
-  std::uint8_t* const flags = states_.flags.data();
-  StateId* const child_indexes = states_.child_indexes.data();
-  Radius* const source_radii = states_.source_radii.data();
-  const std::size_t state_count = shard_.local_state_count;
-  for (std::size_t index = 0; index < state_count; ++index)
-    flags[index] |= child_indexes[index] != 0 ? kWasRenumbered : 0;
-  std::fill_n(child_indexes, state_count, 0);
+  retire_child_indexes(states_);
 
   LocalCount change_count = 0;
   split.apply_assignments([&](std::span<TouchedState> states, std::span<const Assignment> assignments) {
+    // A store to a flag may alias any captured variable, but no local one.
+    const auto [blocks, parent_blocks, flags, child_indexes, source_radii] =
+        std::tuple(states_.blocks.data(), states_.parent_blocks.data(), states_.flags.data(),
+                   states_.child_indexes.data(), states_.source_radii.data());
     std::array<MemberUpdate, kUpdateGroupSize> updates;
-    Buffer<bool> is_key_used(assignments.size(), false);
+    Buffer<bool> key_uses(assignments.size(), false);
+    bool* const is_key_used = key_uses.data();
+    LocalCount new_count = 0;
     for (std::size_t first = 0; first < states.size(); first += kUpdateGroupSize) {
       MemberUpdate* end = updates.data();
       // Whether a state gets a new block is unpredictable, so this loop does not branch on it.
       for (std::size_t item = first; item < std::min(first + kUpdateGroupSize, states.size()); ++item) {
         __builtin_prefetch(
             &assignments[states[std::min(item + kPrefetchDistance, states.size() - 1)].key_index]);
-        const LocalIndex index(std::uint32_t{states[item].position});
-        const Assignment assignment = assignments[states[item].key_index];
+        const std::uint32_t index = states[item].position;
+        const std::uint32_t key_index = states[item].key_index;
+        const Assignment assignment = assignments[key_index];
         const bool is_new = assignment.has_new_block();
         const bool has_effect = (assignment.child_index | StateId{!can_split(assignment.size_class)}) != 0;
         const StateId old_block = blocks[index];
-        blocks[index] = BlockId(select_value<StateId>(is_new, assignment.get_block(), old_block));
+        const BlockId block(select_value<StateId>(is_new, assignment.get_block(), old_block));
+        blocks[index] = block;
         parent_blocks[index] = BlockId(select_value<StateId>(is_new, old_block, parent_blocks[index]));
         child_indexes[index] = assignment.child_index;
         source_radii[index] = static_cast<Radius>(assignment.radius);
         const unsigned is_duplicate =
-            assignment.is_duplicate | unsigned{std::exchange(is_key_used[states[item].key_index], true)};
+            assignment.is_duplicate | unsigned{std::exchange(is_key_used[key_index], true)};
         const std::uint8_t old_flags = (flags[index] & ~kIsDuplicate) | is_duplicate * kIsDuplicate;
         flags[index] = select_value<std::uint8_t>(
             has_effect, (old_flags & ~kSizeFlags) | get_class_flags(assignment.size_class), old_flags);
-        *end = {shard_.get_state(index), blocks[index], assignment.size_class};
+        *end = {StateId{index}, block, assignment.size_class};
         end += static_cast<std::size_t>(has_effect);
-        change_count += static_cast<LocalCount>(is_new);
+        new_count += static_cast<LocalCount>(is_new);
       }
-      log.append_updates({updates.data(), end});
+      const std::span group(updates.data(), end);
+      for (MemberUpdate& update : group)
+        update.state = shard_.get_state(LocalIndex(narrow_cast(StateId{update.state})));
+      log.append_updates(group);
     }
+    change_count += new_count;
   });
   return change_count;
 }

@@ -191,9 +191,10 @@ void KeyRoutes::add_replies(std::uint32_t slice, Outbox<Assignment> replies,
         throw CorruptDataError("a rank has sent fewer assignments than it received keys");
       const Assignment* first =
           replies[receiver].data() + std::exchange(cursors[receiver], cursors[receiver] + count);
-      end = std::transform(first, first + count, end, [base = first_blocks[receiver]](Assignment reply) {
-        return reply.add_base(base);
-      });
+      // Assignment::add_base would copy each reply through the stack, which stalls the load.
+      const std::span message(end, count);
+      end = std::copy_n(first, count, end);
+      for (Assignment& reply : message) reply.base += first_blocks[receiver];
     }
     page.replies.push_back(store_.store_values(std::move(assignments)));
   }
