@@ -91,6 +91,20 @@ Processor seconds (user and system) of `minimize --threads 2`, in three alternat
 
 The estimate cannot see the ranges, so it charges index rounds up to 2^26 states to every input of 2 stored bytes a state or more. That includes `ids`.
 
+## Processor time
+The profile is flat: no function of the engine has over 6%, and clearing fresh pages, which follows the peak of the heap, has 5 to 13%. These are shares of `minimize --threads 2`, from
+one profile of each variant, run side by side.
+
+| change | `product` | `mixed` |
+| --- | ---: | ---: |
+| a path hash caches the targets of six symbols, not of one | 1.0% to 1.1% | 7.5% to 4.4% |
+| replies get their base in place, without a stalled load from the stack | 0.8% to 0.04% | 0.5% to 0.01% |
+| applying a split uses local pointers, and clears the child indexes in the pass that reads them | 3.5% to 2.8% | 2.9% to 2.1% |
+| the votes build their bitmap by words | 0.65% to 0.5% | 2.2% to 1.7% |
+| rejected: closure packets stay unencoded within one process (coding and copying) | 8.4% to 8.3% | 7.6% to 8.2% |
+
+A packet is copied up to five times on its way, so three times its bytes cost what the coding saves.
+
 ## Commits
 A cut is committed by a later split, so a fault repeats up to two rounds. Waiting for each commit would add a storage round trip and up to two operations
 to every round. That is done only where a rank has 2^23 states, and a round takes seconds anyway.
