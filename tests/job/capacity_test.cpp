@@ -145,6 +145,17 @@ TEST(AdmissionTest, RequiresDiskForTheScratchFilesOfAnOrderedCopy) {
   EXPECT_NO_THROW(admit_job(estimate_resources(input), make_view(1), 24 * kGibibyte));
 }
 
+TEST(AdmissionTest, ChargesIndexRoundsToAMediumInputThatMayBeScattered) {
+  const auto estimate_memory_per_state = [](std::uint64_t state_count, std::uint64_t stored_bytes_per_state) {
+    return estimate_resources({{state_count, 8}, 2 * state_count, stored_bytes_per_state * state_count})
+               .memory_bytes /
+           state_count;
+  };
+  EXPECT_LT(estimate_memory_per_state(60'000'000, 1), 60);
+  EXPECT_GE(estimate_memory_per_state(60'000'000, 4), 100);
+  EXPECT_LT(estimate_memory_per_state(200'000'000, 4), 60);
+}
+
 TEST(AdmissionTest, CountsScratchFilesOnlyForAJobThatNeedsThem) {
   const ResourceEstimate estimate{
       .memory_bytes = kGibibyte, .in_memory_bytes = 10 * kGibibyte, .scratch_bytes = 9 * kGibibyte};
