@@ -52,7 +52,6 @@ class KeyCollector {
   void add_states(std::span<const StateFingerprint> states, auto get_member) {
     std::array<Key, StateFingerprint::kMaxBatchSize> keys;
     const unsigned dropped_bit_count = 32 - tail_bits_;
-#pragma GCC unroll 4
     for (std::size_t index = 0; index < states.size(); ++index) {
       // Writes the fields one by one. GCC would assemble a whole key in a vector.
       const KeyMember member = get_member(states[index].position);
