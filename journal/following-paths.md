@@ -37,4 +37,4 @@ have no lower predecessor, and for a renumbered input (40%). With the lowest pre
 
 So the cost is that of one forest. A search on the delta rows would need the same forest, and a pass over the rows in each of its 15 or more steps. It was
 estimated at 410 ns against 550, and not built. Sharing the regions' forest would save the first contraction, but the search must then follow the regions.
-That is the next thing to try: on 100 machines, the search of 500 million states of `workloads2/ids` took 12.4 s, 5.4 s of them for the forest.
+That is now [built](reachability.md#the-search-on-the-sweep-graph). Before, on 100 machines, the search of 500 million states of `workloads2/ids` took 12.4 s, 5.4 s of them for the forest.

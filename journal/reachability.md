@@ -213,3 +213,37 @@ left two seeds with about 2,400 exchanges. Nothing bounds this case: the exact s
 ### Memory of the exact depths
 Peak bytes a state before / after, on 6 ranks with batches of an eighth of the states: the second generator's `ids` 63 / 54, hashed `mixed` 83 / 71, hashed `ids`
 112 / 103, chains with back edges 182 / 145. The part that varies is `ForwardEdges`, which cannot use scratch files.
+
+## The search on the sweep graph
+On 100 machines, 500 million states of the second generator's `ids` (B) spent 12.4 s of 96 in the search. It decoded the rows and built a forest, and the
+sweep rounds then did both again. Now the graph comes first, one doubling carries both forests in a link of 28 bytes, and a search runs from root to root.
+
+All figures are single runs on 9 million states and 16 ranks of a loaded machine, where times vary by about 30%. They cover everything from the order
+proof to the regions' forest. The numbering digests did not change.
+
+| input | exchanges before / after | bytes a state | ns a state | peak bytes a state |
+| --- | --- | --- | --- | --- |
+| B | 102 / 76 | 9.0 / 7.3 | 784 / 685 | 101 / 120 |
+| B under a budget of 46 | 425 / 118 | 8.3 / 7.2 | 829 / 617 to over 800 | 61 / 60 |
+| sharded `ids` | 130 / 91 | 32 / 23 | 1,322 / 1,067 | 107 / 145 |
+
+Against an ordered input, the search adds 28 exchanges on B and 40 on the sharded input. The aim was 10. The order proof takes 2 exchanges and 16 to 24 ns.
+
+| step of the design | B | sharded |
+| --- | --- | --- |
+| A hot state's parent comes from the patches alone, and only transitions into roots count. | unfinished after 8 passes | unfinished |
+| with entries | unfinished | unfinished |
+| with the inherited targets of each hot row that is hotter than its reference, for 20 to 150 ns | 3 passes, 12 steps | 3% are left |
+| with passes that follow the parents, from the fourth on (built) | the same | 4 passes |
+| the same from the third pass on | 4 passes | 3 passes |
+| the last without entries | 4 passes, 16 steps | 5 passes |
+| all targets of all rows, for 150 ns more than the patches | 3 passes, without entries | 1 pass, with entries |
+
+What failed, or was not built:
+
+- **A row with a patch is not the hottest predecessor.** It is merely the first in its chunk. Such parents form long cycles whose roots are far from their entries.
+- **The regions' forest alone** was not tried: the states of a counter are hot, so it ends at each level.
+- **The peak memory** under the budget stayed at 62 with links compacted in place, and with smaller slices (54 more exchanges). It was the conversion of the
+  links into positions, and a leaner one gave 60. A cache before the lookup of the target nodes then gave 58, and was not kept.
+
+What is left: the regions' cycles cost two more doublings (20 exchanges), and a small graph of roots could be searched on one rank.

@@ -13,7 +13,10 @@ StateMap find_state_map(const RefineContext& context, ShardCache& cache) {
     return StateMap(context);
   }
   CertificateRecorder recorder(context);
-  Partition partition = run_rounds(context, find_reachable_states(context), cache.indexes, recorder);
+  SweepStructures structures(context);
+  Partition partition =
+      run_rounds(context, find_reachable_states(context, structures), structures, cache.indexes, recorder);
+  structures.release_memory();
   cache.indexes.clear();
   context.report_phase(Phase::kOutput);
   context.shard.report_step({"numbering the result"});

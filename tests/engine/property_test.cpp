@@ -146,7 +146,7 @@ TEST(EngineProperty, ResumesTheReachabilitySearch) {
   std::uint64_t resumed_search_count = 0;
   for_each_seed(kSearchCount, [&](RandomEngine& random) {
     const Automaton input = make_scrambled_cycles(random, 400);
-    for (const std::uint64_t first_limit : {100, 40}) {
+    for (const std::uint64_t first_limit : {100, 40, 20}) {
       SimulatedJob job(input, 4 + random() % 4, random());
       for (std::uint64_t limit = first_limit; !job.run_epoch({}, limit); limit += limit / 8) {
         resumed_search_count += job.get_checkpoint().progress.phase == Phase::kReachability &&

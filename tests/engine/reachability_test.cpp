@@ -25,9 +25,12 @@ constexpr std::uint64_t kMaxOperationCount = 1200;
 struct ReachedCountSink final : ProgressSink {
   void report_progress(const Progress& progress) override { reached_count = progress.reached_state_count; }
   bool poll_checkpoint_timer() override { return false; }
-  void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
+  void commit_checkpoint(const Checkpoint& checkpoint) override {
+    has_search_commit |= checkpoint.progress.phase == Phase::kReachability;
+  }
 
   std::uint64_t reached_count = 0;
+  bool has_search_commit = false;
 };
 
 /// Expects that each reachable state but the start has a reachable predecessor of lower depth.
@@ -63,6 +66,8 @@ struct OperationCounts {
 
   std::uint64_t reachability = 0;
   std::uint64_t depths = 0;
+  bool has_depths = false;            ///< Whether the order proof has failed.
+  bool has_resumable_search = false;  ///< Whether a DepthSearch has run for the reachable states.
 };
 
 /// Checks the reachable states and then the exact depths against a sequential search. `bytes_per_state`
@@ -88,7 +93,8 @@ OperationCounts check_search(const Automaton& input, Rank rank_count, bool share
     Checkpoint checkpoint;
     ReachedCountSink sink;
     const RefineContext context{shard, options, rows, checkpoint, sink};
-    const Bitmap is_reachable = find_reachable_states(context);
+    SweepStructures structures(context);
+    const Bitmap is_reachable = find_reachable_states(context, structures);
     const std::uint64_t reachability_count = communicator.get_operation_count();
     expect_shortest_path_tree(
         input, distances, shard,
@@ -102,7 +108,8 @@ OperationCounts check_search(const Automaton& input, Rank rank_count, bool share
     EXPECT_EQ(sink.reached_count, std::ranges::count(expected, true));
     if (shard.rank != 0) return;
     depths = checkpoint.quotient.search_depths;
-    counts = {reachability_count, communicator.get_operation_count() - reachability_count};
+    counts = {reachability_count, communicator.get_operation_count() - reachability_count, !depths.empty(),
+              sink.has_search_commit};
   });
   if (!depths.empty()) expect_valid_depths(input, load_column<std::uint32_t>(store, depths), expected);
   return counts;
@@ -314,6 +321,66 @@ TEST(ReachabilityTest, AgreesWithASequentialSearchUnderForcedShortcuts) {
     check_search(input, 1 + random() % kRankCount, /*shares_memory=*/false, options);
     check_search(input, 1 + random() % kRankCount, /*shares_memory=*/false, options,
                  /*bytes_per_state=*/1 + random() % 150);
+  }
+}
+
+TEST(ReachabilityTest, AgreesWithASequentialSearchOnTheSweepGraph) {
+  for (std::uint64_t seed = 0; seed < 600 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    RandomEngine random(seed);
+    const auto numbering = random() % 2 == 0 ? StateNumbering::kInterleaved : StateNumbering::kHashed;
+    const StateId size = 1 + random() % 80;
+    const std::array<std::function<Automaton()>, 6> generators = {
+        [&] { return make_chains_with_back_edges(random, 1 + random() % 8, size); },
+        [&] { return make_two_way_counter(random, 1 + random() % 8, size); },
+        [&] { return make_deep_automaton(random, size + 10); },
+        [&] { return make_shallow_automaton(random, 10 * size); },
+        [&] { return make_scrambled_cycles(random, size + 10); },
+        [&] {
+          return make_generator({"mixed", 400 + 40 * size, 6, seed, 1.03, 2 + size, numbering})
+              ->generate_automaton();
+        }};
+    Automaton input = generators.at(seed % generators.size())();
+    append_unreachable_states(random, random() % 3 * size, input);
+    RefineOptions options{.min_swept_state_count = 0, .batch_record_count = 1U << (2 + random() % 12)};
+    options.regions.max_predecessor_count = 1 + random() % 16;
+    check_search(input, 1 + random() % kRankCount, /*shares_memory=*/random() % 4 == 0, options,
+                 /*bytes_per_state=*/random() % 2 * (1 + random() % 150));
+  }
+}
+
+TEST(ReachabilityTest, SearchesTheTreesOfARuleSetWithoutAFallback) {
+  for (const auto numbering : {StateNumbering::kInterleaved, StateNumbering::kHashed}) {
+    Automaton input =
+        make_generator({.family = "ids", .state_count = 100'000, .symbol_count = 8, .numbering = numbering})
+            ->generate_automaton();
+    RandomEngine random(1);
+    for (const StateId unreachable_count : {0, 20}) {
+      append_unreachable_states(random, unreachable_count, input);
+      EXPECT_FALSE(check_search(input, kRankCount, /*shares_memory=*/false, {.min_swept_state_count = 0})
+                       .has_resumable_search)
+          << unreachable_count << " unreachable states";
+    }
+  }
+}
+
+TEST(ReachabilityTest, FallsBackFromTheTreesOfADeepAutomaton) {
+  RandomEngine random(1);
+  const Automaton input = make_chains_with_back_edges(random, 12, kDepth);
+  const OperationCounts counts =
+      check_search(input, kRankCount, /*shares_memory=*/false,
+                   {.min_swept_state_count = 0, .batch_record_count = to_id(input.shape.state_count / 2)});
+  EXPECT_TRUE(counts.has_resumable_search);
+  EXPECT_LT(counts.reachability, kMaxOperationCount);
+}
+
+TEST(ReachabilityTest, ProvesAnOrderOnTheSweepGraph) {
+  for (const auto numbering : {StateNumbering::kBreadthFirst, StateNumbering::kDepthFirst}) {
+    const Automaton input =
+        make_generator({.family = "ids", .state_count = 20'000, .symbol_count = 8, .numbering = numbering})
+            ->generate_automaton();
+    EXPECT_FALSE(
+        check_search(input, kRankCount, /*shares_memory=*/false, {.min_swept_state_count = 0}).has_depths);
   }
 }
 

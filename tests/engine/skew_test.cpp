@@ -60,7 +60,8 @@ TEST(Skew, SpreadsTheEqualFingerprintsOfDifferentBlocks) {
     for (std::size_t index = 0; index < context.shard.local_state_count; ++index) is_reachable.set_bit(index);
     std::vector<EdgeIndex> indexes;
     CertificateRecorder recorder(context);
-    run_rounds(context, is_reachable, indexes, recorder);
+    SweepStructures structures(context);
+    run_rounds(context, is_reachable, structures, indexes, recorder);
     EXPECT_EQ(context.checkpoint.progress.block_count, kStateCount);
     received_bytes[context.shard.rank] = communicator.get_received_bytes();
   });

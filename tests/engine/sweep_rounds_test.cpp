@@ -118,6 +118,34 @@ TEST(SweepRounds, ContinueOnTheColdSideOfASplit) {
   EXPECT_THAT(result.progress.round, testing::AllOf(testing::Gt(7U), testing::Lt(16U)));
 }
 
+// An epoch that finds the reachable states passes its forest to the regions. A later one builds its own.
+TEST(SweepRounds, NumberEquallyWithAndWithoutASpanningForest) {
+  std::uint64_t searched_count = 0;
+  for_each_seed(kCaseCount / 10, [&](RandomEngine& random) {
+    Automaton input = make_generator({.family = random() % 2 == 0 ? "ids" : "mixed",
+                                      .state_count = static_cast<std::uint32_t>(400 + random() % 2000),
+                                      .symbol_count = 6,
+                                      .seed = random(),
+                                      .depth = static_cast<std::uint32_t>(2 + random() % 100),
+                                      .numbering = StateNumbering::kHashed})
+                          ->generate_automaton();
+    append_unreachable_states(random, random() % 2 * 50, input);
+    const RefineOptions options = choose_sweep_options(random, JumpMode::kAutomatic);
+    SimulatedJob expected(input, 1, random());
+    ASSERT_TRUE(expected.run_epoch(options));
+    searched_count += !expected.get_checkpoint().quotient.search_depths.empty();
+
+    SimulatedJob job(input, choose_rank_count(random), random(),
+                     random() % 2 == 0 ? IdWidth::k32 : IdWidth::k64);
+    for (std::uint64_t limit = 10 + random() % 30; !job.run_epoch(options, limit); limit += limit / 2)
+      job.change_membership();
+    expect_minimal_output(job, minimize_with_moore(input));
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
+              expected.get_checkpoint().progress.numbering_digest);
+  });
+  EXPECT_GT(searched_count, kCaseCount / 20);
+}
+
 TEST(SweepRounds, MinimizeAutomataWithLargeChunks) {
   for_each_seed(kCaseCount / 200, [](RandomEngine& random) {
     const Automaton input = make_generated_automaton(random, 20000);

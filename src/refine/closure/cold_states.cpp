@@ -20,9 +20,9 @@ constexpr Candidate kForkFlag = Candidate{1} << 32;
 constexpr unsigned kPriorityShift = 33;
 constexpr unsigned kHighHalfShift = 40;
 constexpr std::uint64_t kPriorityMask = 127;
-/// Of a hot predecessor, which counts as a fork. That of a cold one is its edge count, plus kPrecedesPriority
-/// if it precedes the state. So a breadth-first or depth-first numbering gives no cycles, which would triple
-/// the exchanges of find_tree_positions.
+/// Of a hot predecessor, which counts as a fork, plus its degree width if there is one. That of a cold one is
+/// its edge count, plus kPrecedesPriority if it precedes the state. So a breadth-first or depth-first
+/// numbering gives no cycles, which would triple the exchanges of find_tree_positions.
 constexpr std::uint64_t kHotPriority = 63;
 constexpr std::uint64_t kPrecedesPriority = 16;
 
@@ -43,12 +43,8 @@ constexpr Candidate choose_candidate(Candidate left, Candidate right) {
   return select_value(get_order(left) > get_order(right), left, right);
 }
 
-StateId get_parent(Candidate candidate) {
-  return candidate == 0 || (candidate & kForkFlag) != 0 ? kNoState : to_id(get_state(candidate));
-}
-
-/// Sets `weight_exponents`, and `edge_counts` for the states within `max_predecessor_count`.
-void count_edges(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+/// Sets `weight_exponents`, `degree_widths`, and `edge_counts` for the states within `max_predecessor_count`.
+void count_edges(const Shard& shard, const SweepGraph& graph, const RegionOptions& options, ParentScope scope,
                  ColdStates& states) {
   Buffer<std::uint32_t> counts = graph.count_predecessors();
   const std::vector<Summary> summaries = graph.get_ghosts().reduce_values(
@@ -64,6 +60,10 @@ void count_edges(const Shard& shard, const SweepGraph& graph, const RegionOption
     states.edge_counts[index] = count <= options.max_predecessor_count ? count : 0;
     if (count >= weight_unit) states.weight_exponents[index] = get_bit_width(1 + count / weight_unit) - 1;
   }
+  if (scope == ParentScope::kRegions) return;
+  states.degree_widths.resize(shard.local_state_count);
+  std::transform(counts.begin(), counts.begin() + shard.local_state_count, states.degree_widths.begin(),
+                 get_bit_width);
 }
 
 /// Lowers the limit of `edge_counts` if necessary. Returns a flag for each slot that is nonzero if it is
@@ -92,8 +92,34 @@ Buffer<std::uint8_t> publish_cold_flags(const SweepGraph& graph, StateCount stat
   return grades;
 }
 
-Buffer<StateId> choose_parents(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
-                               std::span<const std::uint8_t> edge_counts, Buffer<std::uint8_t> cold_flags) {
+std::uint64_t get_priority(const ColdStates& states, std::size_t index) {
+  if (states.edge_counts[index] != 0) return states.edge_counts[index];
+  return kHotPriority + (states.degree_widths.empty() ? 0 : states.degree_widths[index]);
+}
+
+/// Offers the rows of `chunk` to their hot targets. A row has many, so a cold one considers only its patches,
+/// and so does a hot one whose reference has at least its priority.
+void add_hot_candidates(const SweepGraph& graph, const Chunk& chunk, const ColdStates& states,
+                        std::span<const std::uint8_t> cold_flags, std::span<Candidate> candidates) {
+  const auto get_row_priority = [&](RowOffset row) { return get_priority(states, chunk.first_index + row); };
+  const auto is_hot = [&](Slot slot) { return cold_flags[slot] == 0; };
+  const auto add_candidate = [&](RowOffset row, Slot target) {
+    if (!is_hot(target) || target == chunk.first_index + row) return;
+    candidates[target] = choose_candidate(
+        candidates[target], make_candidate(chunk.first_state + row, get_row_priority(row), /*is_fork=*/true));
+  };
+  graph.for_each_patch(chunk, add_candidate);
+  const auto outranks_reference = [&](RowOffset row, RowOffset reference) {
+    return get_row_priority(row) > std::max(get_row_priority(reference), kHotPriority);
+  };
+  const RowTargets& rows = graph.list_targets(chunk, is_hot, graph.select_rows(chunk, outranks_reference));
+  for (RowOffset row = 0; row < chunk.state_count; ++row) {
+    for (const Slot target : rows.get_targets(row)) add_candidate(row, target);
+  }
+}
+
+void choose_parents(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+                    ParentScope scope, Buffer<std::uint8_t> cold_flags, ColdStates& states) {
   const Ghosts& ghosts = graph.get_ghosts();
   Buffer<Candidate> candidates(graph.get_slot_count(), 0);
   for (const Chunk& chunk : shard.chunks) {
@@ -101,35 +127,43 @@ Buffer<StateId> choose_parents(const Shard& shard, const SweepGraph& graph, cons
     for (RowOffset row = 0; row < chunk.state_count; ++row) {
       const std::span<const Slot> targets = rows.get_targets(row);
       const StateId state = chunk.first_state + row;
-      const std::uint64_t edge_count = edge_counts[chunk.first_index + row];
-      const Candidate candidate =
-          make_candidate(state, edge_count == 0 ? kHotPriority : edge_count,
-                         edge_count == 0 || targets.size() > options.max_cold_target_count);
+      const std::size_t index = chunk.first_index + row;
+      const bool is_hot = states.edge_counts[index] == 0;
+      const Candidate candidate = make_candidate(state, get_priority(states, index),
+                                                 is_hot || targets.size() > options.max_cold_target_count);
+      const Candidate precedes_bonus = is_hot ? 0 : kPrecedesPriority << kPriorityShift;
       for (const Slot target : targets) {
         const StateId target_state = ghosts.get_state(target);
         if (target_state == state) continue;
-        const Candidate bonus = select_value(state < target_state, kPrecedesPriority << kPriorityShift, 0);
+        const Candidate bonus = select_value(state < target_state, precedes_bonus, 0);
         candidates[target] = choose_candidate(candidates[target], candidate + bonus);
       }
     }
+    if (scope == ParentScope::kAllStates) add_hot_candidates(graph, chunk, states, cold_flags, candidates);
   }
   cold_flags = {};
   ghosts.reduce_values<Candidate, PairCodec>(
       candidates, [](Candidate left, Candidate right) { return choose_candidate(left, right); });
-  Buffer<StateId> parents(shard.local_state_count);
-  std::transform(candidates.begin(), candidates.begin() + parents.size(), parents.begin(), get_parent);
-  return parents;
+  states.parents.resize(shard.local_state_count);
+  if (scope == ParentScope::kAllStates) states.is_root = Bitmap(shard.local_state_count);
+  for (LocalCount index = 0; index < shard.local_state_count; ++index) {
+    const Candidate candidate = candidates[index];
+    const bool is_root = candidate == 0 || (candidate & kForkFlag) != 0;
+    const bool has_parent = scope == ParentScope::kAllStates ? candidate != 0 : !is_root;
+    states.parents[index] = has_parent ? to_id(get_state(candidate)) : kNoState;
+    if (scope == ParentScope::kAllStates && is_root) states.is_root.set_bit(index);
+  }
 }
 
 }  // namespace
 
-ColdStates find_cold_states(const Shard& shard, const SweepGraph& graph, const RegionOptions& options) {
+ColdStates find_cold_states(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+                            ParentScope scope) {
   assert(options.max_predecessor_count >> (kGradeCount - 1) <= kMaxEdgesPerState);
   ColdStates states;
-  count_edges(shard, graph, options, states);
-  states.parents =
-      choose_parents(shard, graph, options, states.edge_counts,
-                     publish_cold_flags(graph, shard.shape.state_count, options, states.edge_counts));
+  count_edges(shard, graph, options, scope, states);
+  choose_parents(shard, graph, options, scope,
+                 publish_cold_flags(graph, shard.shape.state_count, options, states.edge_counts), states);
   return states;
 }
 

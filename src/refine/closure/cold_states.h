@@ -1,10 +1,18 @@
 // The cold states of an automaton, and their forest.
 #pragma once
 
+#include "refine/bitmap.h"
 #include "refine/closure/region_options.h"
 #include "refine/sweep/sweep_graph.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+enum class ParentScope : std::uint8_t {
+  kRegions,
+  /// The roots of the regions' forest get a parent too: a predecessor with many predecessors itself. That of
+  /// a hot state depends on the packing of the rows.
+  kAllStates,
+};
 
 /// By LocalIndex.
 struct ColdStates {
@@ -14,10 +22,15 @@ struct ColdStates {
   /// that precede the state, if there are any. kNoState if that is a fork, or if any predecessor is hot.
   Buffer<StateId> parents;
   Buffer<std::uint8_t> weight_exponents;  ///< See Regions::get_weight_exponents.
+
+  // Only with ParentScope::kAllStates.
+  Bitmap is_root{0};                   ///< Whether ParentScope::kRegions would give the state no parent.
+  Buffer<std::uint8_t> degree_widths;  ///< The bit width of the number of distinct predecessors.
 };
 
 /// Collective: three exchanges. Halves RegionOptions::max_predecessor_count until there are at most four
 /// edges into cold states for each state.
-ColdStates find_cold_states(const Shard& shard, const SweepGraph& graph, const RegionOptions& options);
+ColdStates find_cold_states(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+                            ParentScope scope);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,8 +1,8 @@
 #include "refine/closure/regions.h"
 
-#include "refine/closure/cold_states.h"
 #include "refine/closure/index_builder.h"
 #include "refine/closure/radii.h"
+#include "refine/paths/root_link.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -16,17 +16,36 @@ constexpr std::uint64_t kMinBufferBytesPerState = 1;
 
 }  // namespace
 
-Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options) {
+RegionForest build_region_forest(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+                                 ParentScope scope) {
   shard.report_step({"finding cold states"});
-  ColdStates cold_states = find_cold_states(shard, graph, options);
-  weight_exponents_ = std::move(cold_states.weight_exponents);
-
+  ColdStates states = find_cold_states(shard, graph, options, scope);
   shard.report_step({"finding trees"});
-  Buffer<TreePosition> positions = find_tree_positions(shard, std::move(cold_states.parents));
+  RegionForest forest{std::move(states.edge_counts), std::move(states.weight_exponents)};
+  if (scope == ParentScope::kRegions) {
+    forest.positions = find_tree_positions(shard, std::move(states.parents));
+    return forest;
+  }
+  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+  if (start.rank == shard.rank) states.degree_widths[start.index] = RootLink::kMaxPriority;
+  NestedPositions positions =
+      find_nested_positions(shard, states.parents, states.is_root, std::move(states.degree_widths),
+                            PathLimits::choose_limits(shard));
+  forest.positions = std::move(positions.inner);
+  forest.spanning_forest = {std::move(states.parents), std::move(positions.outer)};
+  return forest;
+}
+
+Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options)
+    : Regions(shard, graph, options, build_region_forest(shard, graph, options, ParentScope::kRegions)) {}
+
+Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+                 RegionForest forest)
+    : weight_exponents_(std::move(forest.weight_exponents)) {
   shard.report_step({"cutting regions"});
-  const RegionCuts cuts(shard, positions, cold_states.edge_counts, options);
+  const RegionCuts cuts(shard, forest.positions, forest.edge_counts, options);
   Buffer<RegionId> regions =
-      cuts.find_regions(std::exchange(positions, {}), std::exchange(cold_states.edge_counts, {}));
+      cuts.find_regions(std::exchange(forest.positions, {}), std::exchange(forest.edge_counts, {}));
 
   shard.report_step({"building regions"});
   const std::uint64_t spare_bytes = shard.memory.get_spare_bytes(

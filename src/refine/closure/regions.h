@@ -10,18 +10,38 @@
 #include <span>
 
 #include "refine/closure/closure_value.h"
-#include "refine/closure/region_options.h"
-#include "refine/sweep/sweep_graph.h"
+#include "refine/closure/cold_states.h"
+#include "refine/paths/forest.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 struct RegionIndex;
+
+/// The parents of ParentScope::kAllStates, by LocalIndex. A root is the start, or has no ancestor with more
+/// predecessors. It may have a parent.
+struct SpanningForest {
+  Buffer<StateId> parents;
+  Buffer<TreePosition> positions;
+};
+
+/// The arrays are by LocalIndex. See ColdStates.
+struct RegionForest {
+  Buffer<std::uint8_t> edge_counts;
+  Buffer<std::uint8_t> weight_exponents;
+  Buffer<TreePosition> positions;
+  SpanningForest spanning_forest;  ///< Empty with ParentScope::kRegions. Nothing else depends on the scope.
+};
+
+/// Collective.
+RegionForest build_region_forest(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+                                 ParentScope scope);
 
 /// The arrays are indexed by LocalIndex.
 class Regions {
  public:
   /// Collective. Keeps a reference to `shard` only. The rows of unreachable states take part like any other.
   Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options);
+  Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options, RegionForest forest);
   Regions(Regions&&) noexcept;
   ~Regions();
 

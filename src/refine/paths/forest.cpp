@@ -1,6 +1,7 @@
 #include "refine/paths/forest.h"
 
 #include "refine/paths/follow_paths.h"
+#include "refine/paths/root_link.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -32,6 +33,20 @@ struct MinimumLink {
   StateId minimum;
 };
 
+/// Also has the first inner root of the path, or kNoState.
+struct NestedLink : RootLink {
+  void append_path(const NestedLink& suffix) {
+    if (inner_root == kNoState && suffix.inner_root != kNoState) {
+      inner_root = suffix.inner_root;
+      inner_depth = length + suffix.inner_depth;
+    }
+    RootLink::append_path(suffix);
+  }
+
+  PackedId inner_root;
+  PackedId inner_depth;
+};
+
 AncestorLink make_link(StateId state, StateId parent) {
   return parent == kNoState ? AncestorLink{state, 0, PathEnd::kRoot}
                             : AncestorLink{parent, 1, PathEnd::kUnknown};
@@ -52,6 +67,20 @@ void cut_cycles(const NodeLayout& layout, const PathLimits& limits, std::span<co
   }
 }
 
+/// Collective. Requires that all `links` are final.
+Buffer<TreePosition> list_positions(const NodeLayout& layout, const PathLimits& limits,
+                                    std::span<const StateId> parents, Buffer<AncestorLink> links) {
+  const bool has_cycle = std::ranges::find(links, PathEnd::kCycle, &AncestorLink::end) != links.end();
+  if (is_true_on_any_rank(layout.get_shard().communicator, has_cycle)) {
+    cut_cycles(layout, limits, parents, links);
+    follow_paths(layout, limits, links);
+  }
+  Buffer<TreePosition> positions(links.size());
+  for (LocalIndex index{}; index < links.size(); ++index)
+    positions[index] = {links[index].next, links[index].length};
+  return positions;
+}
+
 }  // namespace
 
 Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> parents,
@@ -61,15 +90,34 @@ Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> par
   for (LocalIndex index{}; index < links.size(); ++index)
     links[index] = make_link(shard.get_state(index), parents[index]);
   follow_paths(layout, limits, links);
-  const bool has_cycle = std::ranges::find(links, PathEnd::kCycle, &AncestorLink::end) != links.end();
-  if (is_true_on_any_rank(shard.communicator, has_cycle)) {
-    cut_cycles(layout, limits, parents, links);
-    follow_paths(layout, limits, links);
+  return list_positions(layout, limits, parents, std::move(links));
+}
+
+NestedPositions find_nested_positions(const Shard& shard, std::span<const StateId> parents,
+                                      const Bitmap& is_inner_root, Buffer<std::uint8_t> priorities,
+                                      const PathLimits& limits) {
+  const NodeLayout layout(shard);
+  Buffer<NestedLink> links(parents.size());
+  for (LocalIndex index{}; index < links.size(); ++index) {
+    const StateId state = shard.get_state(index);
+    links[index] = {{parents[index], 1, state, priorities[index], 0},
+                    is_inner_root.test_bit(index) ? state : kNoState,
+                    0};
   }
-  parents = {};
-  Buffer<TreePosition> positions(links.size());
-  for (LocalIndex index{}; index < links.size(); ++index)
-    positions[index] = {links[index].next, links[index].length};
+  priorities = {};
+  follow_paths(layout, limits, links);
+  NestedPositions positions{Buffer<TreePosition>(links.size()), Buffer<TreePosition>(links.size())};
+  for (LocalIndex index{}; index < links.size(); ++index) {
+    positions.inner[index] = {links[index].inner_root, links[index].inner_depth};
+    positions.outer[index] = {links[index].root, links[index].distance};
+  }
+  links = {};
+  Buffer<AncestorLink> inner_links(parents.size());
+  std::ranges::transform(std::exchange(positions.inner, {}), inner_links.begin(), [](TreePosition position) {
+    return AncestorLink{position.root, position.depth,
+                        position.root == kNoState ? PathEnd::kCycle : PathEnd::kRoot};
+  });
+  positions.inner = list_positions(layout, limits, parents, std::move(inner_links));
   return positions;
 }
 

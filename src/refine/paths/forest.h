@@ -1,5 +1,6 @@
 #pragma once
 
+#include "refine/bitmap.h"
 #include "refine/paths/links.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -17,5 +18,17 @@ Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> par
 inline Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> parents) {
   return find_tree_positions(shard, std::move(parents), PathLimits::choose_limits(shard));
 }
+
+/// Two forests over the same parents.
+struct NestedPositions {
+  Buffer<TreePosition> inner;  ///< Of find_tree_positions, without the parents of the inner roots.
+  Buffer<TreePosition> outer;  ///< The root is the ancestor of highest priority; see RootLink.
+};
+
+/// Collective. Finds both forests in the exchanges of one, and takes 44 bytes a state. All arrays are by
+/// LocalIndex. Requires that each state without a parent is an inner root.
+NestedPositions find_nested_positions(const Shard& shard, std::span<const StateId> parents,
+                                      const Bitmap& is_inner_root, Buffer<std::uint8_t> priorities,
+                                      const PathLimits& limits);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,6 +1,7 @@
 #include "refine/reachability/forest_shortcut.h"
 
 #include "base/sort.h"
+#include "refine/paths/root_link.h"
 #include "refine/paths/saved_links.h"
 #include "refine/search/batches.h"
 #include "refine/search/parents.h"
@@ -42,33 +43,6 @@ Buffer<std::uint32_t> sample_in_degrees(const RefineContext& context, const Forw
   return in_degrees;
 }
 
-/// `root` is the state of highest priority on the path, and `distance` that of its first occurrence. So a
-/// state that is no root has the root of its parent, at a distance greater by 1, also on a cycle.
-struct RootLink {
-  bool is_final() const { return next == kNoState; }
-  void append_path(const RootLink& suffix) {
-    // A path on which a state occurs twice has passed all ancestors.
-    next = suffix.root == root ? kNoState : StateId{suffix.next};
-    if (suffix.get_priority() > get_priority()) {
-      root = suffix.root;
-      root_in_degree = suffix.root_in_degree;
-      distance = length + suffix.distance;
-    }
-    length += suffix.length;
-    if (next == kNoState) length = 0;  // Takes no bytes in a message.
-  }
-  void close_cycle() { next = kNoState; }
-  std::pair<std::uint32_t, std::uint64_t> get_priority() const { return {root_in_degree, mix_bits(root)}; }
-
-  PackedId next;
-  PackedId length;
-  PackedId root;
-  std::uint32_t root_in_degree;  ///< Its bit width, or kVisitedInDegree.
-  PackedId distance;
-};
-
-constexpr std::uint32_t kVisitedInDegree = 33;
-
 }  // namespace
 
 ParentGraph build_parent_graph(const RefineContext& context, const ForwardEdges& edges,
@@ -91,7 +65,7 @@ ForestShortcut::ForestShortcut(const RefineContext& context, DepthSearch& search
   for (LocalIndex index{}; index < links.size(); ++index) {
     const StateId state = context.shard.get_state(index);
     links[index] = search.is_visited(index)
-                       ? RootLink{kNoState, 0, state, kVisitedInDegree, 0}
+                       ? RootLink{kNoState, 0, state, RootLink::kMaxPriority, 0}
                        : RootLink{graph.parents[index], 1, state, graph.degree_widths[index], 0};
   }
   follow_paths(context, links);

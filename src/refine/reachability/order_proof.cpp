@@ -62,4 +62,40 @@ StateId find_first_unproved_state(const RefineContext& context) {
   return shard.shape.state_count;
 }
 
+StateId find_first_unproved_state(const RefineContext& context, const SweepGraph& graph) {
+  const Shard& shard = context.shard;
+  const Ghosts& ghosts = graph.get_ghosts();
+  Buffer<std::uint8_t> is_proved(graph.get_slot_count(), 0);
+  Bitmap has_source(graph.get_slot_count());
+  for (const Chunk& chunk : shard.chunks) {
+    shard.report_step({"scanning rows", chunk.first_index, shard.local_state_count});
+    graph.for_each_patch(chunk, [&](RowOffset row, Slot target) {
+      if (has_source.test_bit(target)) return;
+      has_source.set_bit(target);
+      is_proved[target] = chunk.first_state + row < ghosts.get_state(target) ? 1 : 0;
+    });
+  }
+  if (const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+      start.rank == shard.rank) {
+    const Chunk& chunk = shard.chunks[start.index >> shard.chunk_bits];
+    is_proved[start.index] = 1;
+    const RowOffset start_row = start.index - chunk.first_index;
+    const Buffer<bool> is_listed =
+        graph.select_rows(chunk, [&](RowOffset row, RowOffset) { return row == start_row; });
+    for (const Slot target : graph
+                                 .list_targets(
+                                     chunk, [](Slot) { return true; }, is_listed)
+                                 .get_targets(start_row))
+      is_proved[target] = 1;
+  }
+  ghosts.reduce_values(std::span(is_proved), std::bit_or{});
+  LocalIndex index{};
+  while (index < shard.local_state_count && is_proved[index] != 0) ++index;
+  StateId first_unproved = index < shard.local_state_count ? shard.get_state(index) : shard.shape.state_count;
+  for (const Summary& summary : exchange_summaries(shard.communicator, {first_unproved}))
+    first_unproved = std::min(first_unproved, to_id(summary[0]));
+  context.report_reached_states(first_unproved);
+  return first_unproved;
+}
+
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,6 +1,5 @@
 #include "refine/rounds/rounds.h"
 
-#include "refine/index/row_sample.h"
 #include "refine/rounds/index_rounds.h"
 #include "refine/rounds/sweep_rounds.h"
 
@@ -29,26 +28,20 @@ StateId count_reachable_states(const Shard& shard, const Bitmap& is_reachable) {
   return all_reduce_value(shard.communicator, count);
 }
 
-/// Collective.
-bool has_sweep_locality(const RefineContext& context) {
-  return context.shard.shape.state_count / kScatteredSweepFactor >= context.options.min_swept_state_count ||
-         has_clustered_targets(context);
-}
-
 }  // namespace
 
-Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
+Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable, SweepStructures& structures,
                      std::vector<EdgeIndex>& indexes, CertificateRecorder& recorder) {
   context.report_phase(Phase::kIndex);
   RoundSequence rounds{context, recorder, count_reachable_states(context.shard, is_reachable)};
   const auto restore = [&] { return restore_partition(rounds, is_reachable); };
   if (rounds.is_stable()) return restore();
-  const bool is_compressible = has_shared_targets(context);
-  if (!is_compressible || !allows_sweep_round(context) || !has_sweep_locality(context))
-    return run_index_rounds(rounds, restore, indexes, is_compressible);
+  const bool is_compressible = structures.is_compressible();
+  if (!structures.allows_sweep_round()) return run_index_rounds(rounds, restore, indexes, is_compressible);
 
   indexes.clear();
-  Partition partition = run_sweep_rounds(rounds, restore);
+  Partition partition = run_sweep_rounds(rounds, structures, restore);
+  structures.release_memory();
   if (rounds.is_stable()) return partition;
   return run_index_rounds(
       rounds, [&] { return std::move(partition); }, indexes, is_compressible);

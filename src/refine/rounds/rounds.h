@@ -10,13 +10,14 @@
 #include "refine/certificate/certificate_recorder.h"
 #include "refine/index/edge_index.h"
 #include "refine/partition.h"
+#include "refine/sweep_structures.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Continues from the rounds in `context.checkpoint`, and returns the coarsest stable partition
 /// of the reachable states. `indexes` may hold those of an earlier epoch. `recorder` gets the records of all
 /// rounds.
-Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
+Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable, SweepStructures& structures,
                      std::vector<EdgeIndex>& indexes, CertificateRecorder& recorder);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -215,30 +215,18 @@ class SweepRounds {
 
 }  // namespace
 
-// An incomplete closure splits equivalent states whatever the coefficients, so only the first attempt has
-// closures.
-bool allows_sweep_round(const RefineContext& context) {
-  const RefineOptions& options = context.options;
-  const std::uint32_t round = context.checkpoint.progress.round;
-  return options.seed == kFirstSeed && context.shard.shape.state_count >= options.min_swept_state_count &&
-         (round == 0 || round < context.checkpoint.sweep_schedule.first_index_round);
-}
-
-Partition run_sweep_rounds(RoundSequence& rounds, absl::FunctionRef<Partition()> get_partition) {
-  constexpr std::uint64_t kSweepBytesPerPatch = 16;  // The delta rows and the regions.
+Partition run_sweep_rounds(RoundSequence& rounds, SweepStructures& structures,
+                           absl::FunctionRef<Partition()> get_partition) {
   const RefineContext& context = rounds.context;
-  const Shard& shard = context.shard;
   if (rounds.get_round() == 0)
     context.checkpoint.sweep_schedule.first_index_round = context.options.max_sweep_round_count;
-  context.input.release_memory(
-      shard, kSweepBytesPerPatch * shard.chunks.size() * context.input.get_patches_per_chunk());
-  const SweepGraph graph(shard, context.input);
-  Regions regions(shard, graph, context.options.regions);
+  const SweepGraph& graph = structures.get_graph();
+  Regions regions = structures.build_regions();
   SweepPartition partition(context, regions, graph.get_slot_count(), get_partition());
   {
     SweepRounds sweep_rounds(rounds, graph, regions, partition);
     context.report_phase(Phase::kRounds);
-    while (!rounds.is_stable() && allows_sweep_round(context)) sweep_rounds.run_round();
+    while (!rounds.is_stable() && structures.allows_sweep_round()) sweep_rounds.run_round();
   }
   rounds.log.flush_rounds();
   return partition.take_partition();

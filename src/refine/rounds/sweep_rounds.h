@@ -5,15 +5,13 @@
 #pragma once
 
 #include "refine/rounds/round_sequence.h"
+#include "refine/sweep_structures.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Whether the current round is a sweep round, provided that the rows have shared targets. A function of the
-/// input and the round alone.
-bool allows_sweep_round(const RefineContext& context);
-
-/// Collective. Runs rounds while allows_sweep_round holds, commits them, and returns the partition after
-/// them. `get_partition` is collective, and returns the partition after the rounds so far.
-Partition run_sweep_rounds(RoundSequence& rounds, absl::FunctionRef<Partition()> get_partition);
+/// Collective. Runs rounds while SweepStructures::allows_sweep_round holds, commits them, and returns the
+/// partition after them. `get_partition` is collective, and returns the partition after the rounds so far.
+Partition run_sweep_rounds(RoundSequence& rounds, SweepStructures& structures,
+                           absl::FunctionRef<Partition()> get_partition);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

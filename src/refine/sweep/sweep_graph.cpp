@@ -138,7 +138,7 @@ void SweepGraph::mask_selected_symbols(const DeltaRows& rows, std::uint32_t firs
   });
 }
 
-void SweepGraph::list_selected_targets(const DeltaRows& rows) const {
+void SweepGraph::list_selected_targets(const DeltaRows& rows, std::span<const bool> is_row_listed) const {
   Buffer<std::uint32_t>& offsets = row_targets_.offsets;
   Buffer<Slot>& slots = row_targets_.slots;
   if (rows.first_row == 0) offsets.assign(1, 0);
@@ -146,6 +146,11 @@ void SweepGraph::list_selected_targets(const DeltaRows& rows) const {
   std::size_t patch = 0;
   Buffer<Slot> dropped(shard_.shape.symbol_count + 1);
   for (std::size_t row = 0; row < rows.references.size(); ++row) {
+    if (!is_row_listed.empty() && !is_row_listed[rows.first_row + row]) {
+      patch += rows.patch_counts[row];
+      offsets.push_back(count);
+      continue;
+    }
     slots.resize(count + shard_.shape.symbol_count + 1);
     std::size_t dropped_count = 0;
     for (const std::size_t end = patch + rows.patch_counts[row]; patch < end; ++patch) {

@@ -56,13 +56,28 @@ class SweepGraph {
   std::span<const Slot> find_targets(const Chunk& chunk, std::uint32_t symbol) const;
 
   /// Returns the distinct targets for which `is_selected(slot)` holds. Their order within a row is arbitrary.
-  const RowTargets& list_targets(const Chunk& chunk, std::predicate<Slot> auto is_selected) const {
+  /// If `is_row_listed` is not empty, it is a result of select_rows, and the other rows get no targets.
+  const RowTargets& list_targets(const Chunk& chunk, std::predicate<Slot> auto is_selected,
+                                 std::span<const bool> is_row_listed = {}) const {
     for_each_part(chunk, [&](const DeltaRows& rows) {
       select_slots(rows.targets, is_selected, is_target_selected_);
       select_slots(rows.removed_targets, is_selected, is_removal_selected_);
-      list_selected_targets(rows);
+      list_selected_targets(rows, is_row_listed);
     });
     return row_targets_;
+  }
+
+  /// Returns a flag for each row that `is_selected(row, reference)` accepts, or that such a row inherits
+  /// from. A row without a reference is passed as its own.
+  Buffer<bool> select_rows(const Chunk& chunk, std::predicate<RowOffset, RowOffset> auto is_selected) const {
+    Buffer<std::uint16_t> references;
+    for_each_part(chunk, [&](const DeltaRows& rows) { references.append(rows.references); });
+    Buffer<bool> flags(chunk.state_count, false);
+    for (RowOffset row = chunk.state_count; row-- > 0;) {
+      const RowOffset reference = references[row] == 0 ? row : references[row] - 1;
+      if (flags[row] || is_selected(row, reference)) flags[row] = flags[reference] = true;
+    }
+    return flags;
   }
 
   /// Returns the masks of the 64 symbols from `first_symbol` on for whose targets `is_selected(slot)` holds.
@@ -85,6 +100,18 @@ class SweepGraph {
 
   /// Calls `visit(rows)` with the parts of `chunk`, in ascending order.
   void for_each_part(const Chunk& chunk, absl::FunctionRef<void(const DeltaRows&)> visit) const;
+
+  /// Calls `visit(row, target)` for the patches of `chunk`, by ascending row. Each is a transition, and the
+  /// first row with any target has it in a patch. The others depend on the packing.
+  void for_each_patch(const Chunk& chunk, auto visit) const {
+    for_each_part(chunk, [&](const DeltaRows& rows) {
+      const Slot* target = rows.targets.data();
+      for (RowOffset row = 0; row < rows.patch_counts.size(); ++row) {
+        for (const Slot* end = target + rows.patch_counts[row]; target != end; ++target)
+          visit(rows.first_row + row, *target);
+      }
+    });
+  }
 
   /// The size of the rows that are in memory, and of the ghosts.
   std::uint64_t get_memory_bytes() const {
@@ -112,7 +139,7 @@ class SweepGraph {
   }
   /// The result is valid until the next call.
   DeltaRows read_part(const StoredPart& part) const;
-  void list_selected_targets(const DeltaRows& rows) const;
+  void list_selected_targets(const DeltaRows& rows, std::span<const bool> is_row_listed) const;
   void mask_selected_symbols(const DeltaRows& rows, std::uint32_t first_symbol) const;
 
   const Shard& shard_;

@@ -1,0 +1,52 @@
+#include "refine/sweep_structures.h"
+
+#include "refine/index/row_sample.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+bool SweepStructures::is_compressible() {
+  if (!is_compressible_) is_compressible_ = has_shared_targets(context_);
+  return *is_compressible_;
+}
+
+bool SweepStructures::has_locality() {
+  if (!has_locality_) {
+    has_locality_ =
+        context_.shard.shape.state_count / kScatteredSweepFactor >= context_.options.min_swept_state_count ||
+        has_clustered_targets(context_);
+  }
+  return *has_locality_;
+}
+
+// An incomplete closure splits equivalent states whatever the coefficients, so only the first attempt has
+// closures.
+bool SweepStructures::allows_sweep_round() {
+  const RefineOptions& options = context_.options;
+  const std::uint32_t round = context_.checkpoint.progress.round;
+  return options.seed == kFirstSeed && context_.shard.shape.state_count >= options.min_swept_state_count &&
+         (round == 0 || round < context_.checkpoint.sweep_schedule.first_index_round) && is_compressible() &&
+         has_locality();
+}
+
+const SweepGraph& SweepStructures::get_graph() {
+  constexpr std::uint64_t kSweepBytesPerPatch = 16;  // The delta rows and the regions.
+  if (graph_) return *graph_;
+  const Shard& shard = context_.shard;
+  context_.input.release_memory(
+      shard, kSweepBytesPerPatch * shard.chunks.size() * context_.input.get_patches_per_chunk());
+  return graph_.emplace(shard, context_.input);
+}
+
+SpanningForest SweepStructures::build_spanning_forest() {
+  RegionForest& forest = forest_.emplace(
+      build_region_forest(context_.shard, get_graph(), context_.options.regions, ParentScope::kAllStates));
+  return std::move(forest.spanning_forest);
+}
+
+Regions SweepStructures::build_regions() {
+  std::optional<RegionForest> forest = std::exchange(forest_, std::nullopt);
+  if (!forest) return {context_.shard, get_graph(), context_.options.regions};
+  return {context_.shard, get_graph(), context_.options.regions, *std::move(forest)};
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
