@@ -20,7 +20,7 @@ REQUIRED_COVERAGE = {
     "interrupted_output": ["epochs interrupted in output"],
     "closure1": ["epochs interrupted in step `solving a closure`"],
     "interrupted_split": ["trigger sweep_split", "trigger path_hash"],  # A step may end before its fault.
-    "interrupted_switch": ["trigger index_round", "trigger late_index_round"],
+    "interrupted_switch": ["trigger path_hash", "trigger index_round", "trigger late_index_round"],
     "jumps_and_priorities": ["trigger jump"],
     "interrupted_renumbering": ["trigger renumbering", "trigger restoration"],
     "damaged_scratch": ["recoveries from damaged scratch files", "trigger stolen_task"],

@@ -55,10 +55,11 @@ SPLIT_SCHEDULE = Schedule(
     workloads=(CLOSURE_WORKLOAD,), cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
 # This job switches from sweep rounds to index rounds.
 SWITCH_SCHEDULE = Schedule(
-    17, 3, (FaultStep("kill", "one", "committer", "index_round"),
+    17, 3, (FaultStep("kill", "one", "worker", "path_hash"),
+            FaultStep("kill", "one", "committer", "index_round"),
             FaultStep("kill", "one", "worker", "late_index_round")),
-    workloads=("layered --states 8400000 --symbols 4 --depth 150",), cluster_options=LARGE_TRACED_CLUSTER,
-    trigger_timeout_seconds=120)
+    workloads=("mixed --states 8400000 --symbols 4 --depth 3000 --seed 2",),
+    cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=120)
 
 
 def generate_step(generator: random.Random, trigger: str, max_delay_seconds: float) -> FaultStep:
