@@ -136,3 +136,15 @@ The new engine removed the operations (78% fewer), and with them 92 s. It did no
 - The second generator spent 12 s in reachability, and 20 rounds on 0.03% of its blocks. Neither was run again at that size.
 
 The three clusters cost 16, 22 and 174 core-hours.
+
+## On one machine
+
+`bench/main_job.py --states 24000000 --nodes 16 --repeats 1 --seed 41` (family `ids`), on an idle machine of 32 cores, in three alternating runs. Barriers are almost free there, so it shows
+the processor time alone: **the new engine is no faster,** where the target is twice as fast.
+
+| | job, s | rounds | upload | reachability | index | the rounds | output | verification | MB sent by a node |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 0.4.0 | 9.02, 9.00, 9.05 | 619 | 1.5 | 0.2 | 0.6 | 3.9 | 0.8 | 1.7 | 217 |
+| `c006214a` | 9.11, 8.85, 9.55 | 13 | 1.1 | 0.4 | 0.8 | 3.1 | 0.7 | 2.6 | 264 |
+
+The phases are medians in seconds; `reachability` now includes the sweep graph. The verifier's 0.9 s cancel what the rounds gain.
