@@ -18,13 +18,13 @@ class TableGenerator final : public Generator {
   explicit TableGenerator(Automaton automaton) : automaton_(std::move(automaton)) {}
 
   Shape get_shape() const override { return automaton_.shape; }
-  StateId get_minimal_state_count() const override {
+  StateNumber get_minimal_state_count() const override {
     throw std::logic_error("the minimal size of a table is unknown");
   }
 
  private:
-  void fill_rows(StateId first_state, DenseRows& rows) const override {
-    rows = automaton_.rows.copy_rows(first_state, rows.get_row_count());
+  void fill_rows(StateNumber first_state, DenseRows64& rows) const override {
+    rows = convert_rows<StateNumber>(automaton_.rows.copy_rows(first_state, rows.get_row_count()));
   }
 
   Automaton automaton_;

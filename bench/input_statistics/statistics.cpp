@@ -42,7 +42,10 @@ std::size_t remove_singletons(std::span<const std::uint64_t> blocks, std::vector
 
 RowSource open_generator(const GeneratorOptions& options) {
   const std::shared_ptr<Generator> generator = make_generator(options);
-  return {generator->get_shape(), std::bind_front(&Generator::generate_rows, generator)};
+  return {IdShape::narrow_shape(generator->get_shape()),
+          [generator](StateId first_state, StateId row_count, DenseRows& rows) {
+            generator->generate_rows(first_state, row_count, rows);
+          }};
 }
 
 double measure_compression_ratio(const RowSource& source, std::uint32_t sample_count) {

@@ -139,6 +139,7 @@ struct Arguments {
   std::size_t sort_memory_mib = 0;
   std::uint64_t memory_bytes_per_state = 0;  ///< 0 for no limit.
   std::string scratch_directory;
+  IdWidth min_id_width = IdWidth::k32;
 };
 
 /// Unlike store_parts, sorts scattered rows as an uploader does.
@@ -182,7 +183,7 @@ nlohmann::json measure_job(const Arguments& arguments) {
     RankEnvironment environment{
         rank, rank, placement, {.compresses_segments = true, .is_resumable = true}, memory};
     environment.report_step = std::bind_front(&CountingRank::report_step, &rank);
-    Checkpoint checkpoint = get_engine_operations(placement.get_shape())
+    Checkpoint checkpoint = get_engine_operations(placement.get_shape(), arguments.min_id_width)
                                 .create_engine()
                                 ->run_epoch(environment, {input.automaton, input.checksum}, options, rank);
     rank.charge_usage();
@@ -233,6 +234,7 @@ int run_command(int argc, char** argv) {
   app.add_option("--spread-keys", arguments.options.spread_key_count, "See RefineOptions::spread_key_count");
   app.add_option("--sort-memory-mib", arguments.sort_memory_mib,
                  "Sorts scattered rows in windows of this size, as an uploader");
+  app.add_option("--id-bits", arguments.min_id_width, "32 or 64")->check(CLI::IsMember({"32", "64"}));
   app.add_flag("--by-round", arguments.lists_rounds, "List the steps of each round");
   CLI::Option* scratch_option =
       app.add_option("--scratch", arguments.scratch_directory, "Gets the subdirectory traffic-scratch");

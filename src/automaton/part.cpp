@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/numbers.h"
 #include "base/serialization.h"
+#include "base/standard_input.h"
 
 namespace dfamin {
 namespace {
@@ -91,7 +92,7 @@ Part open_part(const InputFile& file) {
             {header.magic == kTableMagic ? PartLayout::kTable : PartLayout::kEdgeList, stream.is_compressed(),
              get_version_width(header)}};
   part.version = file.version;
-  if (!stream.is_compressed()) {
+  if (stream.is_seekable()) {
     const auto validate_size = header.magic == kTableMagic ? validate_table_size : validate_edge_list_size;
     validate_size(part, stream.skip_bytes(UINT64_MAX), /*is_truncated=*/false);
   }
@@ -195,10 +196,6 @@ void validate_coverage(std::span<const Part> parts) {
   require_no_gap(sorted.empty() ? parts[0] : sorted.back(), state, parts[0].shape.state_count);
 }
 
-void validate_job_size(const Part& part) {
-  if (part.shape.state_count <= kMaxJobStateCount) return;
-  throw InvalidInputError(fmt::format("{}: state_count is {}, expected at most {} for a minimization",
-                                      part.path, part.shape.state_count, kMaxJobStateCount));
-}
+void allow_streamed_table() { StandardInput::allow_stream({kTableMagic.data(), kTableMagic.size()}); }
 
 }  // namespace dfamin

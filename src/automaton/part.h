@@ -77,7 +77,8 @@ void validate_parts(std::span<const Part> parts);
 /// Applies validate_parts, and checks that the ranges cover all states.
 void validate_coverage(std::span<const Part> parts);
 
-/// Throws InvalidInputError if the automaton of `part` has over kMaxJobStateCount states.
-void validate_job_size(const Part& part);
+/// For a command that reads each part once: an uncompressed table on standard input is then not copied. Must
+/// precede all reads of standard input.
+void allow_streamed_table();
 
 }  // namespace dfamin

@@ -48,7 +48,7 @@ void PartStream::GzipStreamDeleter::operator()(z_stream* stream) const {
 }
 
 StreamSlice PartStream::take_slice(std::size_t size) {
-  if (is_compressed()) return StreamSlice(decompress_bytes(size));
+  if (!is_seekable()) return StreamSlice(read_next_bytes(size));
   const std::uint64_t offset = file_offset_;
   return {file_, offset, skip_bytes(size)};
 }
@@ -61,13 +61,13 @@ std::string PartStream::take_text(std::size_t size) {
 }
 
 std::uint64_t PartStream::skip_bytes(std::uint64_t size) {
-  if (!is_compressed()) {
+  if (is_seekable()) {
     size = std::min(size, file_size_ - file_offset_);
     file_offset_ += size;
     return size;
   }
   std::uint64_t skipped = 0;
-  while (const std::size_t count = decompress_bytes(std::min(size - skipped, kReadBlockBytes)).size())
+  while (const std::size_t count = read_next_bytes(std::min(size - skipped, kReadBlockBytes)).size())
     skipped += count;
   return skipped;
 }
@@ -99,6 +99,14 @@ bool PartStream::decode_gzip(ZSTD_outBuffer& output) {
                                         stream.msg != nullptr ? stream.msg : zError(status)));
   }
   return status == Z_STREAM_END;
+}
+
+Bytes PartStream::read_next_bytes(std::size_t size) {
+  if (is_compressed()) return decompress_bytes(size);
+  Bytes content(size);
+  content.resize(file_.read_at(file_offset_, content));
+  file_offset_ += content.size();
+  return content;
 }
 
 Bytes PartStream::decompress_bytes(std::size_t size) {

@@ -11,7 +11,7 @@
 
 namespace dfamin {
 
-/// Consecutive bytes of a PartStream, which must outlive it. The bytes of an uncompressed file are read only
+/// Consecutive bytes of a PartStream, which must outlive it. The bytes of a seekable file are read only
 /// on access, so that slices are read in parallel and into the cache of the thread that processes them.
 class StreamSlice {
  public:
@@ -46,6 +46,8 @@ class PartStream {
   explicit PartStream(const InputFile& input);
 
   bool is_compressed() const { return context_ || gzip_stream_; }
+  /// Whether skipping bytes costs nothing, and slices can be read later.
+  bool is_seekable() const { return !is_compressed() && !file_.is_stream(); }
   /// Requires is_compressed.
   std::string_view get_compression_name() const { return context_ ? "zstd" : "gzip"; }
 
@@ -66,6 +68,7 @@ class PartStream {
     void operator()(z_stream* stream) const;
   };
 
+  Bytes read_next_bytes(std::size_t size);
   Bytes decompress_bytes(std::size_t size);
   // Each advances `input_` and `output`, and returns whether it has reached the end of a frame or member.
   bool decode_zstd(ZSTD_outBuffer& output);

@@ -31,9 +31,6 @@ constexpr IdWidth get_id_width(StateNumber state_count, IdWidth min_width = IdWi
   return state_count <= get_max_state_count(IdWidth::k32) ? min_width : IdWidth::k64;
 }
 
-/// The largest automaton that is minimized. The error bounds of the verifier hold only up to here, and the
-/// engine is not ready for more (journal/id-widths.md).
-inline constexpr StateNumber kMaxJobStateCount = get_max_state_count(IdWidth::k32);
 /// Greater than every state and every state count. Releases before 0.5.0 read only its low 32 bits.
 inline constexpr StateNumber kStateNumberLimit = 2 * get_max_state_count(IdWidth::k64) - 1;
 inline constexpr std::uint32_t kMaxSymbolCount = 4096;

@@ -79,6 +79,12 @@ std::string get_descriptor_path(const File& file) {
   return fmt::format("/proc/self/fd/{}", file.get_descriptor());
 }
 
+void write_to_standard_output(ByteSpan bytes) {
+  is_standard_output_written = true;
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) != bytes.size() || std::fflush(stdout) != 0)
+    throw_file_error("write to", "standard output");
+}
+
 void copy_to_standard_output(const File& file, std::vector<SpillBlock> blocks) {
   std::ranges::sort(blocks, {}, &SpillBlock::offset);
   Bytes content;
@@ -87,9 +93,7 @@ void copy_to_standard_output(const File& file, std::vector<SpillBlock> blocks) {
   is_standard_output_written = true;
   for (const SpillBlock& block : blocks) {
     read_spill_block(file, block, content);
-    if (std::fwrite(content.data(), 1, block.size, stdout) != block.size || std::fflush(stdout) != 0) {
-      throw_file_error("write to", "standard output");
-    }
+    write_to_standard_output({content.data(), block.size});
   }
 }
 
@@ -148,20 +152,30 @@ AtomicFile::AtomicFile(const fs::path& path, mode_t mode, LinkPolicy link_policy
 
 AtomicFile::~AtomicFile() { unlink(temporary_path_.c_str()); }
 
+std::unique_ptr<AtomicFile> AtomicFile::stream_to_standard_output() {
+  enlarge_pipe(STDOUT_FILENO);
+  return std::unique_ptr<AtomicFile>(new AtomicFile);
+}
+
 void AtomicFile::reserve_space(std::uint64_t offset, std::uint64_t size) const {
-  fallocate(file_.get_descriptor(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+  if (!file_) return;
+  fallocate(file_->get_descriptor(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
             static_cast<off_t>(size));
 }
 
 void AtomicFile::write_at(std::uint64_t offset, ByteSpan bytes) {
   if (bytes.empty()) return;
-  if (path_ == kStandardStreamPath) return spill_blocks_.push_back(write_spill_block(file_, offset, bytes));
-  file_.write_at(offset, bytes);
+  if (!file_) {
+    if (offset != append_offset_) throw std::logic_error("a stream takes bytes only in order");
+    return write_to_standard_output(bytes);
+  }
+  if (path_ == kStandardStreamPath) return spill_blocks_.push_back(write_spill_block(*file_, offset, bytes));
+  file_->write_at(offset, bytes);
   const auto first_offset = static_cast<off_t>(offset / kWritebackBytes * kWritebackBytes);
   const auto end_offset = static_cast<off_t>((offset + bytes.size()) / kWritebackBytes * kWritebackBytes);
   if (end_offset > first_offset) {
     // The sync in commit_file reports any failure.
-    sync_file_range(file_.get_descriptor(), first_offset, end_offset - first_offset, SYNC_FILE_RANGE_WRITE);
+    sync_file_range(file_->get_descriptor(), first_offset, end_offset - first_offset, SYNC_FILE_RANGE_WRITE);
   }
 }
 
@@ -171,9 +185,9 @@ void AtomicFile::append_bytes(ByteSpan bytes) {
 }
 
 const fs::path& AtomicFile::stage_file() {
-  file_.sync_to_disk();
-  if (file_.get_path() != temporary_path_) {
-    const std::string source = get_descriptor_path(file_);
+  file_->sync_to_disk();
+  if (file_->get_path() != temporary_path_) {
+    const std::string source = get_descriptor_path(*file_);
     if (linkat(AT_FDCWD, source.c_str(), AT_FDCWD, temporary_path_.c_str(), AT_SYMLINK_FOLLOW) != 0 &&
         errno != EEXIST) {  // An earlier call has staged the file.
       throw_file_error("create", temporary_path_);
@@ -183,7 +197,8 @@ const fs::path& AtomicFile::stage_file() {
 }
 
 void AtomicFile::commit_file() {
-  if (path_ == kStandardStreamPath) return copy_to_standard_output(file_, std::move(spill_blocks_));
+  if (!file_) return;
+  if (path_ == kStandardStreamPath) return copy_to_standard_output(*file_, std::move(spill_blocks_));
   if (rename(stage_file().c_str(), path_.c_str()) != 0) throw_file_error("create", path_);
   sync_directory(path_.parent_path());
 }
@@ -197,6 +212,11 @@ File create_scratch_file(const fs::path& directory) {
   File file(make_temporary_path(directory / ".dfamin"), O_CREAT | O_EXCL | O_RDWR, kPrivateFileMode);
   fs::remove(file.get_path());
   return file;
+}
+
+void enlarge_pipe(int descriptor) {
+  constexpr int kPipeBytes = 1 << 20;  // The default limit for a process without privileges.
+  fcntl(descriptor, F_SETPIPE_SZ, kPipeBytes);
 }
 
 bool has_written_standard_output() { return is_standard_output_written; }

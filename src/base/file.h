@@ -5,6 +5,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -60,6 +62,9 @@ class AtomicFile {
                       LinkPolicy link_policy = LinkPolicy::kFollow);
   ~AtomicFile();
 
+  /// Returns one for standard output that is not atomic: it writes at once. It takes bytes only in order.
+  static std::unique_ptr<AtomicFile> stream_to_standard_output();
+
   /// Absolute and without symbolic links, or kStandardStreamPath.
   const std::filesystem::path& get_path() const { return path_; }
 
@@ -72,7 +77,9 @@ class AtomicFile {
   /// Writes after the bytes of the previous call.
   void append_bytes(ByteSpan bytes);
 
-  void sync_to_disk() const { file_.sync_to_disk(); }
+  void sync_to_disk() const {
+    if (file_) file_->sync_to_disk();
+  }
 
   /// Syncs the file, and returns a hidden name of it beside get_path(), which the caller may rename instead
   /// of calling commit_file. Not for standard output.
@@ -82,9 +89,11 @@ class AtomicFile {
   void commit_file();
 
  private:
+  AtomicFile() : path_(kStandardStreamPath) {}
+
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;
-  File file_;
+  std::optional<File> file_;  ///< Empty for a stream.
   std::uint64_t append_offset_ = 0;
   std::vector<SpillBlock> spill_blocks_;  ///< Only for standard output.
 };
@@ -95,7 +104,10 @@ std::filesystem::path make_temporary_path(const std::filesystem::path& prefix);
 /// Returns an empty private file on the file system of `directory`, which is deleted when it is closed.
 File create_scratch_file(const std::filesystem::path& directory);
 
-/// Whether an AtomicFile was committed to standard output.
+/// Lets the two ends of a pipe switch less often. Has no effect on another `descriptor`.
+void enlarge_pipe(int descriptor);
+
+/// Whether an AtomicFile has written to standard output.
 bool has_written_standard_output();
 
 /// Makes the creation, renaming and removal of the entries of `directory` durable.

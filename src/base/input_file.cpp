@@ -3,55 +3,14 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
-#include <cstdio>
-
 #include "base/errors.h"
 #include "base/input_reader.h"
+#include "base/standard_input.h"
 
 namespace dfamin {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::size_t kCopyBlockBytes = 32 << 10;
-
-class StandardInputCopy {
- public:
-  StandardInputCopy() {
-    Bytes content(kCopyBlockBytes);
-    for (std::size_t size = kCopyBlockBytes; size == kCopyBlockBytes; size_ += size) {
-      size = std::fread(content.data(), 1, content.size(), stdin);
-      if (std::ferror(stdin) != 0) throw_file_error("read", "standard input");
-      blocks_.push_back(write_spill_block(file_, size_, {content.data(), size}));
-    }
-  }
-
-  std::uint64_t get_size() const { return size_; }
-
-  std::size_t read_at(std::uint64_t offset, std::span<std::byte> bytes) const {
-    Bytes content;
-    std::size_t total = 0;
-    while (total < bytes.size() && offset + total < size_) {
-      const SpillBlock& block = blocks_[(offset + total) / kCopyBlockBytes];
-      read_spill_block(file_, block, content);
-      const std::size_t first_index = offset + total - block.offset;
-      const std::size_t count = std::min(block.size - first_index, bytes.size() - total);
-      std::copy_n(&content[first_index], count, &bytes[total]);
-      total += count;
-    }
-    return total;
-  }
-
- private:
-  File file_ = create_scratch_file(fs::temp_directory_path());
-  std::vector<SpillBlock> blocks_;  ///< All but the last have kCopyBlockBytes.
-  std::uint64_t size_ = 0;
-};
-
-const StandardInputCopy& get_standard_input() {
-  static const StandardInputCopy kCopy;
-  return kCopy;
-}
 
 File open_regular_file(const std::string& path) {
   try {
@@ -101,12 +60,14 @@ InputReader::InputReader(InputFile input) : input_(std::move(input)) {
     require_version(input_, get_version(file_.emplace(open_regular_file(input_.path))));
 }
 
+bool InputReader::is_stream() const { return !file_ && StandardInput::get_instance().is_stream(); }
+
 std::uint64_t InputReader::get_size() const {
-  return file_ ? input_.version.size : get_standard_input().get_size();
+  return file_ ? input_.version.size : StandardInput::get_instance().get_size();
 }
 
 std::size_t InputReader::read_at(std::uint64_t offset, std::span<std::byte> bytes) const {
-  if (!file_) return get_standard_input().read_at(offset, bytes);
+  if (!file_) return StandardInput::get_instance().read_at(offset, bytes);
   const std::size_t size = file_->read_at(offset, bytes);
   require_version(input_, get_version(*file_));
   return size;

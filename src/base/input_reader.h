@@ -7,14 +7,15 @@
 
 namespace dfamin {
 
-/// Reads one version of a regular file. For kStandardStreamPath, it reads a checksummed copy of standard
-/// input, which the first reader makes in $TMPDIR. Throws InvalidInputError if the file cannot be opened or
-/// has another version.
+/// Reads one version of a regular file. For kStandardStreamPath, it reads the StandardInput. Throws
+/// InvalidInputError if the file cannot be opened or has another version.
 class InputReader {
  public:
   explicit InputReader(InputFile input);
 
   const std::string& get_path() const { return input_.path; }
+  /// See StandardInput.
+  bool is_stream() const;
   std::uint64_t get_size() const;
 
   /// As File::read_at. It never returns a byte of another version.

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/local_commands.h"
+#include "cli/shared_options.h"
 #include "engine/engine.h"
 #include "job/scheduler/sizing.h"
 #include "rows/dispatch.h"
@@ -14,14 +15,15 @@ constexpr std::uint64_t kMaxMemoryMib = 1 << 26;
 struct EstimateOptions : InputOptions {
   std::size_t node_count = 0;
   std::uint64_t memory_mib = 0;
+  IdWidth min_id_width = IdWidth::k32;
 };
 
 void run_estimate(const EstimateOptions& options) {
+  allow_streamed_table();
   const Input input = open_input(options.inputs, options.text);
   const Shape shape = input.parts[0].shape;
-  validate_job_size(input.parts[0]);
   std::uint64_t row_count = 0;
-  InputStatistics statistics{shape};
+  InputStatistics statistics{.shape = shape, .min_id_width = options.min_id_width};
   for (const Part& part : input.parts) {
     get_row_operations(shape).read_input_segments(
         part, {options.thread_count}, [&](const InputSegment& segment) {
@@ -35,10 +37,7 @@ void run_estimate(const EstimateOptions& options) {
         });
   }
   if (row_count == 0) throw InvalidInputError("the parts have 0 rows, expected a sample of at least 1");
-  const double factor = shape.state_count / static_cast<double>(row_count);
-  for (std::uint64_t* count : {&statistics.patch_count, &statistics.input_bytes, &statistics.run_count,
-                               &statistics.extra_patch_count})
-    *count = static_cast<std::uint64_t>(static_cast<double>(*count) * factor);
+  statistics.scale_counts(shape.state_count / static_cast<double>(row_count));
   const ClusterSizing sizing = size_cluster(statistics, options.node_count, options.memory_mib << 20);
   const auto encode_count = [](std::optional<std::size_t> count) {
     return count ? nlohmann::ordered_json(*count) : nlohmann::ordered_json();
@@ -50,7 +49,8 @@ void run_estimate(const EstimateOptions& options) {
                  {"in_memory_bytes_per_node", sizing.in_memory_bytes_per_node},
                  {"disk_bytes_per_node", sizing.disk_bytes_per_node},
                  {"min_node_count", encode_count(sizing.min_node_count)},
-                 {"in_memory_node_count", encode_count(sizing.in_memory_node_count)}});
+                 {"in_memory_node_count", encode_count(sizing.in_memory_node_count)},
+                 {"remaining_doubling_count", encode_count(sizing.remaining_doubling_count)}});
   print_report(report, options.is_json);
 }
 
@@ -67,6 +67,7 @@ void add_estimate_command(CLI::App& app) {
   command->add_option("--memory-mib", options->memory_mib, "Memory limit of each node")
       ->required()
       ->check(CLI::Range(std::uint64_t{1}, kMaxMemoryMib));
+  add_id_bits_option(*command, options->min_id_width);
   command->callback([options] { run_estimate(*options); });
 }
 

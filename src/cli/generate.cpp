@@ -3,6 +3,7 @@
 
 #include "automaton/digest.h"
 #include "base/machine.h"
+#include "base/symbolic_links.h"
 #include "cli/local_commands.h"
 #include "generate/generator.h"
 #include "generate/shard_output.h"
@@ -23,13 +24,20 @@ nlohmann::ordered_json write_part(const GenerateOptions& options, const Generato
                                   PartSelector part) {
   const Shape shape = generator.get_shape();
   const StateRange range = part.get_range(shape.state_count);
-  const auto produce_rows = [&](StateNumber first_state, DenseRows& rows) {
+  const auto produce_rows = [&](StateNumber first_state, auto& rows) {
     generator.generate_rows(first_state, rows.get_row_count(), rows);
   };
-  AutomatonWriter writer(options.output, shape, range, options.thread_count);
+  // A reader detects a truncated table, so standard output need not wait for the last row.
+  AutomatonWriter writer(
+      options.output, shape, range, options.thread_count, {.must_keep_states = true},
+      is_standard_output(options.output) ? AtomicFile::stream_to_standard_output() : nullptr);
   for (StateNumber remaining_count = range.row_count; remaining_count > 0;) {
     const StateNumber row_count = std::min(remaining_count, StateNumber{1} << get_chunk_bits(shape));
-    writer.add_rows(row_count, produce_rows);
+    if (get_id_width(shape.state_count) == IdWidth::k32) {
+      writer.add_rows<std::uint32_t>(row_count, produce_rows);
+    } else {
+      writer.add_rows<std::uint64_t>(row_count, produce_rows);
+    }
     remaining_count -= row_count;
   }
   writer.commit_file();
@@ -71,7 +79,9 @@ void add_generate_command(CLI::App& app) {
       ->check(CLI::IsMember(list_families()));
   command->add_option("--states", generator.state_count, "Number of states of the whole automaton")
       ->required();
-  command->add_option("-o,--output", options->output, "Output file; its extension selects the format")
+  command
+      ->add_option("-o,--output", options->output,
+                   "Output file, whose extension selects the format, or - for a table")
       ->required();
   command->option_defaults()->always_capture_default();
   command->add_option("--part", options->part, "Write only part I (from 0) of N")->type_name("I/N");

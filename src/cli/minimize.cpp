@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/machine.h"
 #include "base/memory_store.h"
+#include "base/units.h"
 #include "cli/allocator.h"
 #include "cli/local_commands.h"
 #include "cli/result_writer.h"
@@ -75,11 +76,23 @@ unsigned choose_thread_count(const Shape& shape, unsigned max_thread_count) {
   return std::clamp<std::uint64_t>(transition_count / kMinTransitionsPerBusyThread, 1, max_thread_count);
 }
 
+/// Refuses before the input is read, by a lower bound of the engine's arrays.
+void require_engine_memory(const Part& part) {
+  constexpr std::uint64_t kMinIdsPerState = 4;
+  const StateNumber state_count = part.shape.state_count;
+  const std::uint64_t min_bytes = kMinIdsPerState * get_id_bytes(get_id_width(state_count)) * state_count;
+  if (const std::uint64_t available_bytes = get_available_memory_bytes(); min_bytes > available_bytes) {
+    throw OutOfMemoryError(fmt::format(
+        "{}: out of memory: {} states need over {}, but only {} are available; use a cluster", part.path,
+        format_count(state_count), format_bytes(min_bytes), format_bytes(available_bytes)));
+  }
+}
+
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
   repair_companions(options.paths.output);  // It may be the input.
   Input input = open_automaton(options.inputs, options.text, options.thread_count);
-  validate_job_size(input.parts[0]);
+  require_engine_memory(input.parts[0]);
   const TextOptions text = make_output_options(input, options.text);
   validate_output_paths(options.paths, text, input.files);
   validate_state_map(options.paths, text, input.parts[0].shape.start_state);

@@ -88,6 +88,7 @@ UploadSummary upload_input(ApiClient& client, ProgressDisplay& display, const Tr
 }
 
 void run_upload(const TransferOptions& options) {
+  allow_streamed_table();
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
   JobId job_id = options.expected.job_id;
@@ -139,6 +140,7 @@ void look_up_submitted_job(ApiClient& client, const TransferOptions& options, Su
 }
 
 void run_submit(const TransferOptions& options) {
+  allow_streamed_table();
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
   SubmitOptions submission = options.submission;

@@ -34,7 +34,7 @@ std::uint64_t estimate_sweep_memory(const InputStatistics& input) {
   // The first patches of a row mostly repeat the targets of its neighbors. Each further one may be a ghost.
   constexpr std::uint64_t kSharedPatchesPerState = 4;
   const std::uint64_t state_count = input.shape.state_count;
-  const std::uint64_t id_bytes = get_id_bytes(get_id_width(state_count));
+  const std::uint64_t id_bytes = input.get_id_bytes();
   const std::uint64_t shared_count = std::min(input.patch_count, kSharedPatchesPerState * state_count);
   return (17 + 5 * id_bytes) * state_count + id_bytes * shared_count +
          (5 + 2 * id_bytes) * (input.patch_count - shared_count);

@@ -28,6 +28,16 @@ struct InputStatistics {
   bool is_permuted = false;       ///< An uploader has sorted rows, so the job probably renumbers the states.
   std::uint64_t run_count = 0;    ///< See estimate_run_count.
   std::uint64_t extra_patch_count = 0;  ///< See estimate_extra_patch_count.
+  IdWidth min_id_width = IdWidth::k32;
+
+  std::uint64_t get_id_bytes() const {
+    return dfamin::get_id_bytes(get_id_width(shape.state_count, min_id_width));
+  }
+  /// Multiplies all but `shape`.
+  void scale_counts(double factor) {
+    for (std::uint64_t* count : {&patch_count, &input_bytes, &run_count, &extra_patch_count})
+      *count = static_cast<std::uint64_t>(static_cast<double>(*count) * factor);
+  }
 };
 
 /// Is fitted to measured peaks: see journal/memory-limit.md.

@@ -128,7 +128,7 @@ std::vector<StateId> build_aho_corasick(StateId state_count, RandomStream& rando
   return pattern_states;
 }
 
-void repeat_matcher_symbols(std::span<StateId> targets) {
+void repeat_matcher_symbols(std::span<StateNumber> targets) {
   for (std::size_t symbol = kMaxMatcherSymbolCount; symbol < targets.size(); ++symbol)
     targets[symbol] = targets[symbol - kMaxMatcherSymbolCount];
 }

@@ -20,7 +20,7 @@ inline constexpr std::uint32_t kMaxPatternCount = 40'000;
 inline constexpr std::uint32_t kMaxMatcherSymbolCount = 64;
 
 /// Fills the `targets` from kMaxMatcherSymbolCount on.
-void repeat_matcher_symbols(std::span<StateId> targets);
+void repeat_matcher_symbols(std::span<StateNumber> targets);
 
 struct PatternLetters {
   std::uint32_t end_letter;

@@ -15,51 +15,53 @@ class DeepGenerator : public UnrolledGenerator {
  public:
   explicit DeepGenerator(const GeneratorOptions& options)
       : UnrolledGenerator(options),
-        depth_(std::min(options.depth, get_minimal_state_count())),
+        depth_(std::min<StateNumber>(options.depth, get_minimal_state_count())),
         full_chain_count_(get_minimal_state_count() / depth_),
-        partial_chain_size_(get_minimal_state_count() % depth_) {}
+        partial_chain_size_(get_minimal_state_count() % depth_) {
+    require_label_count(options, full_chain_count_ + (partial_chain_size_ > 0 ? 1 : 0));
+  }
 
  protected:
-  StateId get_top_layer() const { return depth_ - 1; }
-  StateId get_chain_start(StateId core_state) const { return core_state - core_state % depth_; }
+  StateNumber get_top_layer() const { return depth_ - 1; }
+  StateNumber get_chain_start(StateNumber core_state) const { return core_state - core_state % depth_; }
 
-  StateId draw_state(StateId layer, RandomStream& random) const {
-    return get_chain_end(random.draw_uniform(full_chain_count_ + (layer < partial_chain_size_ ? 1 : 0))) -
+  StateNumber draw_state(StateNumber layer, RandomStream& random) const {
+    return get_chain_end(random.draw_uniform64(full_chain_count_ + (layer < partial_chain_size_ ? 1 : 0))) -
            layer;
   }
 
  private:
   /// Writes the targets of a state with `layer` > 0.
-  virtual void fill_inner_row(StateId core_state, StateId layer, RandomStream& random,
-                              std::span<StateId> targets) const = 0;
+  virtual void fill_inner_row(StateNumber core_state, StateNumber layer, RandomStream& random,
+                              std::span<StateNumber> targets) const = 0;
 
-  StateId get_chain_end(std::uint64_t chain) const {
+  StateNumber get_chain_end(std::uint64_t chain) const {
     return std::min<std::uint64_t>((chain + 1) * depth_, get_minimal_state_count()) - 1;
   }
 
-  Label fill_core_row(StateId core_state, std::span<StateId> targets) const final {
+  Label fill_core_row(StateNumber core_state, std::span<StateNumber> targets) const final {
     RandomStream random = make_stream(StreamKind::kCoreState, core_state);
-    const StateId chain = core_state / depth_;
-    if (const StateId layer = get_chain_end(chain) - core_state; layer > 0) {
+    const StateNumber chain = core_state / depth_;
+    if (const StateNumber layer = get_chain_end(chain) - core_state; layer > 0) {
       fill_inner_row(core_state, layer, random, targets);
       return 0;
     }
-    for (StateId& target : targets) target = draw_state(get_top_layer(), random);
+    for (StateNumber& target : targets) target = draw_state(get_top_layer(), random);
     targets[0] = get_successor(core_state);
-    return chain + 1;
+    return static_cast<Label>(chain + 1);
   }
 
-  StateId depth_;
-  StateId full_chain_count_;
-  StateId partial_chain_size_;
+  StateNumber depth_;
+  StateNumber full_chain_count_;
+  StateNumber partial_chain_size_;
 };
 
 /// The last symbol resets to the start of a random chain, and the others advance.
 class CounterGenerator final : public DeepGenerator {
   using DeepGenerator::DeepGenerator;
 
-  void fill_inner_row(StateId core_state, StateId, RandomStream& random,
-                      std::span<StateId> targets) const override {
+  void fill_inner_row(StateNumber core_state, StateNumber, RandomStream& random,
+                      std::span<StateNumber> targets) const override {
     std::ranges::fill(targets, core_state + 1);
     if (targets.size() > 1) targets.back() = draw_state(get_top_layer(), random);
   }
@@ -69,14 +71,14 @@ class CounterGenerator final : public DeepGenerator {
 class LiteralGenerator final : public DeepGenerator {
   using DeepGenerator::DeepGenerator;
 
-  void fill_inner_row(StateId core_state, StateId layer, RandomStream& random,
-                      std::span<StateId> targets) const override {
+  void fill_inner_row(StateNumber core_state, StateNumber layer, RandomStream& random,
+                      std::span<StateNumber> targets) const override {
     if (layer == get_top_layer()) {
-      for (StateId& target : targets) target = draw_state(layer, random);
+      for (StateNumber& target : targets) target = draw_state(layer, random);
     } else {
       std::ranges::fill(targets, get_chain_start(core_state));
     }
-    targets[random.draw_uniform(targets.size())] = core_state + 1;
+    targets[random.draw_uniform64(targets.size())] = core_state + 1;
   }
 };
 
@@ -86,14 +88,14 @@ class LiteralGenerator final : public DeepGenerator {
 class LayeredGenerator final : public DeepGenerator {
   using DeepGenerator::DeepGenerator;
 
-  void fill_inner_row(StateId core_state, StateId layer, RandomStream& random,
-                      std::span<StateId> targets) const override {
+  void fill_inner_row(StateNumber core_state, StateNumber layer, RandomStream& random,
+                      std::span<StateNumber> targets) const override {
     RandomStream layer_random = make_stream(StreamKind::kLayer, layer);
-    for (StateId& target : targets) {
-      const StateId back_distance = 1 + layer_random.draw_uniform(get_top_layer() - layer + 1);
+    for (StateNumber& target : targets) {
+      const StateNumber back_distance = 1 + layer_random.draw_uniform64(get_top_layer() - layer + 1);
       target = draw_state(layer - 1 + layer_random.draw_uniform(2) * back_distance, random);
     }
-    targets[layer_random.draw_uniform(targets.size())] = core_state + 1;
+    targets[layer_random.draw_uniform64(targets.size())] = core_state + 1;
   }
 };
 

@@ -16,7 +16,7 @@ namespace {
 class FibonacciGenerator final : public UnrolledGenerator {
  public:
   explicit FibonacciGenerator(const GeneratorOptions& options) : UnrolledGenerator(options) {
-    const StateId core_size = get_minimal_state_count();
+    const StateNumber core_size = get_minimal_state_count();
     while (fibonacci_numbers_.back() < core_size) {
       const std::uint64_t last = fibonacci_numbers_.back();
       if (last > 2 && 2 * last == core_size) inverted_state_ = core_size - 1;
@@ -26,17 +26,17 @@ class FibonacciGenerator final : public UnrolledGenerator {
 
  private:
   /// A letter is the last digit of its index in Zeckendorf's representation.
-  Label fill_core_row(StateId core_state, std::span<StateId> targets) const override {
+  Label fill_core_row(StateNumber core_state, std::span<StateNumber> targets) const override {
     std::ranges::fill(targets, get_successor(core_state));
     std::uint64_t remainder = core_state;
     for (std::size_t index = fibonacci_numbers_.size() - 1; index > 0; --index) {
       if (remainder >= fibonacci_numbers_[index]) remainder -= fibonacci_numbers_[index];
     }
-    return core_state == inverted_state_ ? 1 - remainder : remainder;
+    return static_cast<Label>(core_state == inverted_state_ ? 1 - remainder : remainder);
   }
 
   std::vector<std::uint64_t> fibonacci_numbers_{1, 2};
-  StateId inverted_state_ = kNoState;
+  StateNumber inverted_state_ = kStateNumberLimit;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "generate/families.h"
 #include "generate/numbering.h"
 #include "rows/ids.h"
@@ -35,11 +36,37 @@ void check_range(std::string_view name, double value, double minimum, double max
 
 }  // namespace
 
-void Generator::generate_rows(StateId first_state, StateId row_count, DenseRows& rows) const {
-  rows.symbol_count = get_shape().symbol_count;
-  rows.labels.resize(row_count);
-  rows.targets.resize(std::size_t{row_count} * rows.symbol_count);
+void require_table_memory(const GeneratorOptions& options, std::uint64_t bytes, std::string_view purpose) {
+  if (bytes <= options.memory_limit_bytes) return;
+  throw InvalidInputError(
+      fmt::format("even one part of {} states needs {} of memory, but only {} are available: {}",
+                  format_count(options.state_count), format_bytes(bytes),
+                  format_bytes(options.memory_limit_bytes), purpose));
+}
+
+void require_label_count(const GeneratorOptions& options, std::uint64_t label_count) {
+  if (label_count <= std::numeric_limits<Label>::max()) return;
+  throw InvalidInputError(
+      fmt::format("depth is {}, which needs {} labels for {} states; expected a greater one", options.depth,
+                  label_count, options.state_count));
+}
+
+void Generator::generate_rows(StateNumber first_state, std::size_t row_count, DenseRows64& rows) const {
+  rows.resize_rows(row_count, get_shape().symbol_count);
   if (row_count > 0) fill_rows(first_state, rows);
+}
+
+void Generator::generate_rows(StateNumber first_state, std::size_t row_count, DenseRows32& rows) const {
+  constexpr std::size_t kBatchTargetCount = 1 << 14;  // Stays in the second-level cache.
+  rows.resize_rows(row_count, IdShape::narrow_shape(get_shape()).symbol_count);
+  const std::size_t batch_size = kBatchTargetCount / rows.symbol_count;
+  DenseRows64 batch;
+  for (std::size_t row = 0; row < row_count; row += batch_size) {
+    generate_rows(first_state + row, std::min(batch_size, row_count - row), batch);
+    std::ranges::copy(batch.labels, &rows.labels[row]);
+    std::ranges::transform(batch.targets, rows.get_row(row).data(),
+                           [](StateNumber target) { return to_id(target); });
+  }
 }
 
 Automaton Generator::generate_automaton() const {
@@ -68,7 +95,7 @@ std::unique_ptr<Generator> make_generator(const GeneratorOptions& options) {
     throw InvalidInputError(
         fmt::format("family is '{}', expected one of {}", options.family, fmt::join(list_families(), ", ")));
   }
-  check_range("state_count", options.state_count, 1, kMaxStateCount);
+  check_range("state_count", options.state_count, 1, get_max_state_count(IdWidth::k64));
   check_range("symbol_count", options.symbol_count, family->min_symbol_count, kMaxSymbolCount);
   check_range("reduction", options.reduction, 1, kMaxReduction);
   check_range("depth", options.depth, 1, kMaxStateCount);

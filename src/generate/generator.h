@@ -26,13 +26,12 @@ enum class StateNumbering : std::uint8_t {
 /// By the names that users give them.
 const std::map<std::string, StateNumbering>& get_state_numberings();
 
-/// The memory of the numberings that traverse the automaton: two tables of states, and a bit set.
-inline constexpr std::uint64_t kTraversalBytesPerState = 2 * sizeof(std::uint32_t) + 1;
+using DenseRows64 = BasicDenseRows<StateNumber>;
 
 /// Equal options give the same automaton on every machine.
 struct GeneratorOptions {
   std::string family;  ///< One of list_families().
-  std::uint32_t state_count = 0;
+  StateNumber state_count = 0;
   std::uint32_t symbol_count = 64;  ///< At least 4 for `ids`, `mixed` and `product`.
   std::uint64_t seed = 1;
   /// The approximate ratio of reachable states to minimal states: 1 (exactly none merge) to kMaxReduction.
@@ -41,7 +40,7 @@ struct GeneratorOptions {
   /// In `mixed`, the length of the longest rules. In `product`, that of the repeat.
   std::uint32_t depth = 1000;
   StateNumbering numbering = StateNumbering::kNative;
-  /// What a numbering may use for a traversal. Does not change the automaton.
+  /// What the tables that grow with `state_count` may take. Does not change the automaton.
   std::uint64_t memory_limit_bytes = std::numeric_limits<std::uint64_t>::max();
 };
 
@@ -51,17 +50,19 @@ class Generator {
   virtual ~Generator() = default;
 
   virtual Shape get_shape() const = 0;
-  virtual std::uint32_t get_minimal_state_count() const = 0;
+  virtual StateNumber get_minimal_state_count() const = 0;
 
   /// Overwrites `rows` and reuses its memory. Requires `first_state + row_count <= state_count`.
-  void generate_rows(std::uint32_t first_state, std::uint32_t row_count, DenseRows32& rows) const;
+  void generate_rows(StateNumber first_state, std::size_t row_count, DenseRows64& rows) const;
+  /// Also requires a `state_count` that fits 32-bit IDs.
+  void generate_rows(StateNumber first_state, std::size_t row_count, DenseRows32& rows) const;
 
   /// Returns all rows at once.
   Automaton32 generate_automaton() const;
 
  private:
   /// `rows` already has its final, nonzero size.
-  virtual void fill_rows(std::uint32_t first_state, DenseRows32& rows) const = 0;
+  virtual void fill_rows(StateNumber first_state, DenseRows64& rows) const = 0;
 };
 
 std::vector<std::string> list_families();

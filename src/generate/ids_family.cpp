@@ -27,15 +27,18 @@ constexpr Label kAnchoredLabelBit = 1U << 31;
 /// How `state_count` and the minimal state count divide into factors.
 struct IdsSizes {
   explicit IdsSizes(const GeneratorOptions& options)
-      : line_count(std::min(options.state_count, static_cast<StateId>(options.reduction))),
-        flag_set_count((options.state_count / line_count - 1) / kMaxMatcherSize + 1),
+      : line_count(to_id(std::min(options.state_count, static_cast<StateNumber>(options.reduction)))),
+        flag_set_count(to_id((options.state_count / line_count - 1) / kMaxMatcherSize + 1)),
         context_count(line_count * flag_set_count),
-        matcher_size(options.state_count / context_count),
-        preamble_size(options.state_count % context_count) {
-    const StateId requested_count = reduce_state_count(options.state_count, options.reduction);
-    minimal_matcher_size = std::min(matcher_size, requested_count / flag_set_count);
-    anchored_count = std::min(preamble_size, requested_count - minimal_matcher_size * flag_set_count);
+        matcher_size(to_id(options.state_count / context_count)),
+        preamble_size(to_id(options.state_count % context_count)) {
+    const StateNumber requested_count = reduce_state_count(options.state_count, options.reduction);
+    minimal_matcher_size = to_id(std::min<StateNumber>(matcher_size, requested_count / flag_set_count));
+    anchored_count = to_id(std::min<StateNumber>(preamble_size, requested_count - count_product_states()));
   }
+
+  /// Of the minimal automaton.
+  StateNumber count_product_states() const { return StateNumber{minimal_matcher_size} * flag_set_count; }
 
   StateId line_count;
   StateId flag_set_count;
@@ -51,7 +54,7 @@ struct Run {
   std::uint32_t level;  ///< The distance of its first state from the root.
   std::uint32_t context;
   std::uint32_t band;
-  StateId end_state;
+  StateNumber end_state;
 };
 
 class IdsGenerator final : public Generator {
@@ -63,12 +66,14 @@ class IdsGenerator final : public Generator {
         matcher_(build_ids_matcher(sizes_.matcher_size, sizes_.minimal_matcher_size,
                                    std::min(options.symbol_count, kMaxMatcherSymbolCount), options.seed)) {
     divide_into_bands();
+    require_table_memory(options, (sizeof(Run) + sizeof(StateNumber)) * count_runs(),
+                         "it lists the contexts");
     number_runs();
   }
 
   Shape get_shape() const override { return shape_; }
-  StateId get_minimal_state_count() const override {
-    return sizes_.minimal_matcher_size * sizes_.flag_set_count + sizes_.anchored_count;
+  StateNumber get_minimal_state_count() const override {
+    return sizes_.count_product_states() + sizes_.anchored_count;
   }
 
  private:
@@ -76,7 +81,8 @@ class IdsGenerator final : public Generator {
     return std::ranges::upper_bound(matcher_.level_ends, matcher_state) - matcher_.level_ends.begin();
   }
   std::uint32_t get_band_count() const { return band_starts_.size() - 1; }
-  StateId get_state(std::uint32_t context, StateId matcher_state) const {
+  std::size_t count_runs() const { return std::size_t{sizes_.context_count} * get_band_count(); }
+  StateNumber get_state(std::uint32_t context, StateId matcher_state) const {
     return matcher_state + run_offsets_[context * get_band_count() + bands_[matcher_state]];
   }
 
@@ -107,6 +113,7 @@ class IdsGenerator final : public Generator {
   /// Orders the runs as a breadth-first search discovers them, which interleaves the contexts.
   void number_runs() {
     const std::vector<std::uint32_t> context_levels = compute_context_levels();
+    runs_.reserve(count_runs());
     for (std::uint32_t context = 0; context < sizes_.context_count; ++context) {
       for (std::uint32_t band = 0; band < get_band_count(); ++band) {
         runs_.push_back({context_levels[context] + get_level(band_starts_[band]), context, band, 0});
@@ -114,7 +121,7 @@ class IdsGenerator final : public Generator {
     }
     std::ranges::sort(runs_, {}, [](const Run& run) { return std::tuple(run.level, run.context); });
     run_offsets_.resize(runs_.size());
-    StateId state = sizes_.preamble_size;
+    StateNumber state = sizes_.preamble_size;
     for (Run& run : runs_) {
       run_offsets_[run.context * get_band_count() + run.band] = state - band_starts_[run.band];
       state += band_starts_[run.band + 1] - band_starts_[run.band];
@@ -122,28 +129,28 @@ class IdsGenerator final : public Generator {
     }
   }
 
-  void fill_rows(StateId first_state, DenseRows& rows) const override {
+  void fill_rows(StateNumber first_state, DenseRows64& rows) const override {
     auto run = std::ranges::upper_bound(runs_, first_state, {}, &Run::end_state);
-    for (StateId row = 0; row < rows.get_row_count(); ++row) {
-      const StateId state = first_state + row;
-      const std::span<StateId> targets = rows.get_row(row);
+    for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+      const StateNumber state = first_state + row;
+      const std::span<StateNumber> targets = rows.get_row(row);
       if (state == run->end_state) ++run;
       rows.labels[row] =
           state < sizes_.preamble_size
-              ? fill_preamble_row(state, targets)
-              : fill_product_row(run->context, band_starts_[run->band + 1] - (run->end_state - state),
+              ? fill_preamble_row(to_id(state), targets)
+              : fill_product_row(run->context, band_starts_[run->band + 1] - to_id(run->end_state - state),
                                  targets);
       repeat_matcher_symbols(targets);
     }
   }
 
-  Label fill_preamble_row(StateId state, std::span<StateId> targets) const {
+  Label fill_preamble_row(StateId state, std::span<StateNumber> targets) const {
     fill_product_row(0, 0, targets);
     targets[kFillerSymbol] = state + 1;
     return state < sizes_.anchored_count ? kAnchoredLabelBit | state : 0;
   }
 
-  Label fill_product_row(std::uint32_t context, StateId matcher_state, std::span<StateId> targets) const {
+  Label fill_product_row(std::uint32_t context, StateId matcher_state, std::span<StateNumber> targets) const {
     const std::span<const StateId> matcher_row = matcher_.rows.get_row(matcher_state);
     std::ranges::transform(matcher_row, targets.begin(),
                            [&](StateId target) { return get_state(context, target); });
@@ -166,10 +173,10 @@ class IdsGenerator final : public Generator {
   IdsSizes sizes_;
   std::uint32_t flag_count_;
   IdsMatcher matcher_;
-  std::vector<StateId> band_starts_{0};  ///< The first matcher state of each band, and then `matcher_size`.
-  std::vector<std::uint16_t> bands_;     ///< The band of each matcher state.
-  std::vector<Run> runs_;                ///< In order of their states.
-  std::vector<StateId> run_offsets_;     ///< By context and band: a state minus its matcher state.
+  std::vector<StateId> band_starts_{0};   ///< The first matcher state of each band, and then `matcher_size`.
+  std::vector<std::uint16_t> bands_;      ///< The band of each matcher state.
+  std::vector<Run> runs_;                 ///< In order of their states.
+  std::vector<StateNumber> run_offsets_;  ///< By context and band: a state minus its matcher state.
 };
 
 }  // namespace

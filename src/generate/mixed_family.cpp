@@ -31,15 +31,15 @@ enum class StreamKind : std::uint64_t { kFullGroup, kLastGroup, kText };
 struct PlacedRule {
   LongRule rule;
   const ShortRules& short_rules;
-  StateId index;  ///< Among all rules.
-  StateId body_start;
-  StateId idle_body_start;
+  std::uint32_t index;  ///< Among all rules.
+  StateNumber body_start;
+  StateNumber idle_body_start;
 
-  StateId get_position_start(StateId position) const {
+  StateNumber get_position_start(StateId position) const {
     return body_start + rule.count_body_states(position, short_rules);
   }
-  StateId get_accepting_state() const { return get_position_start(rule.length); }
-  StateId get_restart_state() const { return rule.is_restarting ? body_start : idle_body_start; }
+  StateNumber get_accepting_state() const { return get_position_start(rule.length); }
+  StateNumber get_restart_state() const { return rule.is_restarting ? body_start : idle_body_start; }
 };
 
 class MixedGenerator final : public Generator {
@@ -48,61 +48,65 @@ class MixedGenerator final : public Generator {
       : shape_{options.state_count, options.symbol_count, 0},
         seed_(options.seed),
         core_size_(reduce_state_count(options.state_count, options.reduction)),
-        group_size_(std::min<std::uint64_t>(core_size_, kGroupSizePerDepth * options.depth)),
+        group_size_(
+            to_id(std::min<std::uint64_t>({core_size_, kGroupSizePerDepth * options.depth, kMaxStateCount}))),
         last_group_((core_size_ - 1) / group_size_),
         matchers_(build_short_rules(options.symbol_count, options.seed)),
         full_group_rules_(plan_long_rules(last_group_ == 0 ? 0 : group_size_, options.depth, matchers_,
                                           make_stream(StreamKind::kFullGroup))),
-        last_group_rules_(plan_long_rules(core_size_ - last_group_ * group_size_, options.depth, matchers_,
-                                          make_stream(StreamKind::kLastGroup))) {}
-
-  Shape get_shape() const override { return shape_; }
-  StateId get_minimal_state_count() const override { return core_size_; }
-
- private:
-  RandomStream make_stream(StreamKind kind, StateId key = 0) const {
-    return {seed_, static_cast<std::uint64_t>(kind) << 32 | key};
+        last_group_rules_(plan_long_rules(to_id(core_size_ - last_group_ * group_size_), options.depth,
+                                          matchers_, make_stream(StreamKind::kLastGroup))) {
+    require_label_count(
+        options, kFirstRuleLabel + 2 * (last_group_ * full_group_rules_.size() + last_group_rules_.size()));
   }
 
-  const std::vector<LongRule>& get_rules(StateId group) const {
+  Shape get_shape() const override { return shape_; }
+  StateNumber get_minimal_state_count() const override { return core_size_; }
+
+ private:
+  RandomStream make_stream(StreamKind kind, StateNumber key = 0) const {
+    return {seed_, static_cast<std::uint64_t>(kind), key};
+  }
+
+  const std::vector<LongRule>& get_rules(StateNumber group) const {
     return group == last_group_ ? last_group_rules_ : full_group_rules_;
   }
 
-  PlacedRule find_rule(StateId core_state) const {
-    const StateId group = core_state / group_size_;
-    const StateId group_start = group * group_size_;
+  PlacedRule find_rule(StateNumber core_state) const {
+    const StateNumber group = core_state / group_size_;
+    const StateNumber group_start = group * group_size_;
     const std::vector<LongRule>& rules = get_rules(group);
     const auto rule =
         std::ranges::upper_bound(rules, core_state - group_start, {}, &LongRule::trigger_state) - 1;
     return {.rule = *rule,
             .short_rules = matchers_[rule->matcher_index],
-            .index = static_cast<StateId>(group * full_group_rules_.size() + (rule - rules.begin())),
+            .index = to_id(group * full_group_rules_.size() + (rule - rules.begin())),
             .body_start = group_start + rule->trigger_state + 1,
             .idle_body_start = group_start + rules[rule->matcher_index].trigger_state + 1};
   }
 
   /// Returns the start state if there is no such rule.
-  StateId get_trigger_state(std::uint64_t rule_index) const {
-    const StateId group =
+  StateNumber get_trigger_state(std::uint64_t rule_index) const {
+    const StateNumber group =
         last_group_ == 0 ? 0 : std::min<std::uint64_t>(rule_index / full_group_rules_.size(), last_group_);
     const std::uint64_t index = rule_index - group * full_group_rules_.size();
     return index < get_rules(group).size() ? group * group_size_ + get_rules(group)[index].trigger_state : 0;
   }
 
-  void fill_rows(StateId first_state, DenseRows& rows) const override {
-    for (StateId row = 0; row < rows.get_row_count(); ++row) {
-      const StateId core_state = (first_state + row) % core_size_;
-      const StateId copy_start = first_state + row - core_state;
-      const StateId remaining_count = shape_.state_count - copy_start;
-      const StateId next_copy_start = remaining_count > core_size_ ? copy_start + core_size_ : 0;
+  void fill_rows(StateNumber first_state, DenseRows64& rows) const override {
+    for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+      const StateNumber core_state = (first_state + row) % core_size_;
+      const StateNumber copy_start = first_state + row - core_state;
+      const StateNumber remaining_count = shape_.state_count - copy_start;
+      const StateNumber next_copy_start = remaining_count > core_size_ ? copy_start + core_size_ : 0;
       rows.labels[row] = fill_core_row(core_state, rows.get_row(row));
-      for (StateId& target : rows.get_row(row)) {
+      for (StateNumber& target : rows.get_row(row)) {
         target = target == 0 ? next_copy_start : target + (target < remaining_count ? copy_start : 0);
       }
     }
   }
 
-  Label fill_core_row(StateId core_state, std::span<StateId> targets) const {
+  Label fill_core_row(StateNumber core_state, std::span<StateNumber> targets) const {
     const PlacedRule placed = find_rule(core_state);
     if (core_state < placed.body_start) {
       fill_trigger_row(placed, targets);
@@ -113,7 +117,7 @@ class MixedGenerator final : public Generator {
       return kFirstRuleLabel + 2 * placed.index + 1;
     }
     auto [position, matcher_state] =
-        placed.rule.locate_body_state(core_state - placed.body_start, placed.short_rules);
+        placed.rule.locate_body_state(to_id(core_state - placed.body_start), placed.short_rules);
     if (placed.rule.kind == RuleKind::kLiteral) {
       matcher_state = match_literal_prefix(placed, position);
       fill_matcher_row(placed, matcher_state, placed.idle_body_start, targets);
@@ -127,16 +131,16 @@ class MixedGenerator final : public Generator {
     return placed.short_rules.matcher.rows.labels[matcher_state];
   }
 
-  void fill_trigger_row(const PlacedRule& placed, std::span<StateId> targets) const {
+  void fill_trigger_row(const PlacedRule& placed, std::span<StateNumber> targets) const {
     targets[kFillerSymbol] = placed.rule.length == 0 ? 0 : placed.body_start;
     targets[kNewlineSymbol] = 0;
     std::uint64_t child = std::uint64_t{placed.index} * (targets.size() - kFirstLetter);
-    for (StateId& target : targets.subspan(kFirstLetter)) target = get_trigger_state(++child);
+    for (StateNumber& target : targets.subspan(kFirstLetter)) target = get_trigger_state(++child);
   }
 
   /// Runs the short rules, into the position whose states begin at `position_start`.
-  static void fill_matcher_row(const PlacedRule& placed, StateId matcher_state, StateId position_start,
-                               std::span<StateId> targets) {
+  static void fill_matcher_row(const PlacedRule& placed, StateId matcher_state, StateNumber position_start,
+                               std::span<StateNumber> targets) {
     std::ranges::fill(targets, position_start);
     const std::span<const StateId> matcher_row = placed.short_rules.matcher.rows.get_row(matcher_state);
     std::ranges::transform(matcher_row, targets.begin(),
@@ -144,7 +148,7 @@ class MixedGenerator final : public Generator {
   }
 
   static void fill_counter_row(const PlacedRule& placed, StateId position, StateId matcher_state,
-                               std::span<StateId> targets) {
+                               std::span<StateNumber> targets) {
     fill_matcher_row(placed, matcher_state, placed.get_position_start(position), targets);
     if (placed.rule.is_single_line) targets[kNewlineSymbol] = 0;
     if (placed.short_rules.matcher.rows.labels[matcher_state] != 0) {
@@ -155,8 +159,8 @@ class MixedGenerator final : public Generator {
   /// At the last position, only the filler symbol matches. The class of a repeat is the matcher's alphabet
   /// without the newline.
   static void fill_offset_or_repeat_row(const PlacedRule& placed, StateId position, StateId matcher_state,
-                                        std::span<StateId> targets) {
-    const StateId next_start = placed.get_position_start(position + 1);
+                                        std::span<StateNumber> targets) {
+    const StateNumber next_start = placed.get_position_start(position + 1);
     const bool is_last = position + 1 == placed.rule.length;
     fill_matcher_row(placed, matcher_state, is_last ? placed.idle_body_start : next_start, targets);
     targets[kFillerSymbol] = next_start;
@@ -175,7 +179,7 @@ class MixedGenerator final : public Generator {
 
   /// Returns the matcher's state after the first `length` symbols of a literal.
   StateId match_literal_prefix(const PlacedRule& placed, StateId length) const {
-    const StateId suffix_length = std::min<StateId>(length, placed.short_rules.matcher.level_ends.size());
+    const StateId suffix_length = std::min(length, to_id(placed.short_rules.matcher.level_ends.size()));
     StateId matcher_state = 0;
     for (StateId position = length - suffix_length; position < length; ++position) {
       matcher_state = placed.short_rules.get_target(matcher_state, draw_literal_symbol(placed, position));
@@ -185,9 +189,9 @@ class MixedGenerator final : public Generator {
 
   Shape shape_;
   std::uint64_t seed_;
-  StateId core_size_;
+  StateNumber core_size_;
   StateId group_size_;
-  StateId last_group_;
+  StateNumber last_group_;
   std::vector<ShortRules> matchers_;
   std::vector<LongRule> full_group_rules_;
   std::vector<LongRule> last_group_rules_;

@@ -1,12 +1,9 @@
 #include "generate/numbering.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <array>
 
-#include "base/errors.h"
-#include "base/units.h"
+#include "generate/families.h"
 #include "generate/permutation.h"
 #include "generate/sharded_permutation.h"
 
@@ -14,23 +11,24 @@ namespace dfamin {
 namespace {
 
 constexpr unsigned kWorkerCount = 16;
-constexpr StateId kWorkerBlockSize = 64;
+constexpr StateNumber kWorkerBlockSize = 64;
 constexpr std::uint64_t kHashStreamKey = ~std::uint64_t{0};
 
 /// A permutation in two tables, with the interface of Permutation.
+template <typename Id>
 class StoredPermutation {
  public:
-  explicit StoredPermutation(std::vector<StateId> preimages)
+  explicit StoredPermutation(std::vector<Id> preimages)
       : preimages_(std::move(preimages)), images_(preimages_.size()) {
-    for (StateId image = 0; image < preimages_.size(); ++image) images_[preimages_[image]] = image;
+    for (StateNumber image = 0; image < preimages_.size(); ++image) images_[preimages_[image]] = image;
   }
 
-  StateId get_image(StateId value) const { return images_[value]; }
-  StateId get_preimage(StateId value) const { return preimages_[value]; }
+  StateNumber get_image(StateNumber value) const { return images_[value]; }
+  StateNumber get_preimage(StateNumber value) const { return preimages_[value]; }
 
  private:
-  std::vector<StateId> preimages_;
-  std::vector<StateId> images_;
+  std::vector<Id> preimages_;
+  std::vector<Id> images_;
 };
 
 template <typename StateMap>
@@ -44,16 +42,16 @@ class RenumberedGenerator final : public Generator {
     shape.start_state = state_map_.get_image(shape.start_state);
     return shape;
   }
-  StateId get_minimal_state_count() const override { return original_->get_minimal_state_count(); }
+  StateNumber get_minimal_state_count() const override { return original_->get_minimal_state_count(); }
 
  private:
-  void fill_rows(StateId first_state, DenseRows& rows) const override {
-    DenseRows original_row;
-    for (StateId row = 0; row < rows.get_row_count(); ++row) {
+  void fill_rows(StateNumber first_state, DenseRows64& rows) const override {
+    DenseRows64 original_row;
+    for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
       original_->generate_rows(state_map_.get_preimage(first_state + row), 1, original_row);
       rows.labels[row] = original_row.labels[0];
       std::ranges::transform(original_row.targets, rows.get_row(row).begin(),
-                             [&](StateId target) { return state_map_.get_image(target); });
+                             [&](StateNumber target) { return state_map_.get_image(target); });
     }
   }
 
@@ -62,6 +60,7 @@ class RenumberedGenerator final : public Generator {
 };
 
 /// Lists the states in the order in which a search from the start state discovers them.
+template <typename Id>
 class Traversal {
  public:
   explicit Traversal(const Generator& generator)
@@ -70,19 +69,20 @@ class Traversal {
     list_state(generator.get_shape().start_state);
   }
 
-  std::vector<StateId> list_breadth_first() && {
+  std::vector<Id> list_breadth_first() && {
     for (std::size_t head = 0; head < order_.size(); ++head) {
-      for (const StateId target : generate_targets(order_[head])) list_state(target);
+      for (const StateNumber target : generate_targets(order_[head])) list_state(target);
     }
     return append_unreachable_states();
   }
 
-  std::vector<StateId> list_depth_first() && {
-    std::vector<StateId> stack = order_;
+  std::vector<Id> list_depth_first() && {
+    std::vector<Id> stack = order_;
     stack.reserve(is_listed_.size());
     while (!stack.empty()) {
-      const std::span<const StateId> targets = generate_targets(stack.back());
-      const auto child = std::ranges::find_if(targets, [&](StateId target) { return !is_listed_[target]; });
+      const std::span<const StateNumber> targets = generate_targets(stack.back());
+      const auto child =
+          std::ranges::find_if(targets, [&](StateNumber target) { return !is_listed_[target]; });
       if (child == targets.end()) {
         stack.pop_back();
       } else {
@@ -94,35 +94,36 @@ class Traversal {
   }
 
  private:
-  std::span<const StateId> generate_targets(StateId state) {
+  std::span<const StateNumber> generate_targets(StateNumber state) {
     generator_.generate_rows(state, 1, row_);
     return row_.targets;
   }
 
-  void list_state(StateId state) {
+  void list_state(StateNumber state) {
     if (is_listed_[state]) return;
     is_listed_[state] = true;
     order_.push_back(state);
   }
 
-  std::vector<StateId> append_unreachable_states() {
-    for (StateId state = 0; state < is_listed_.size(); ++state) list_state(state);
+  std::vector<Id> append_unreachable_states() {
+    for (StateNumber state = 0; state < is_listed_.size(); ++state) list_state(state);
     return std::move(order_);
   }
 
   const Generator& generator_;
   std::vector<bool> is_listed_;
-  std::vector<StateId> order_;
-  DenseRows row_;
+  std::vector<Id> order_;
+  DenseRows64 row_;
 };
 
 /// Models a parallel compiler: a hash assigns each state to a worker, and each worker numbers its states in
 /// the given `order`. The workers take turns at blocks of kWorkerBlockSize numbers.
-std::vector<StateId> interleave_workers(const std::vector<StateId>& order, std::uint64_t seed) {
-  const auto get_worker = [seed](StateId state) {
+template <typename Id>
+std::vector<Id> interleave_workers(const std::vector<Id>& order, std::uint64_t seed) {
+  const auto get_worker = [seed](StateNumber state) {
     return RandomStream(seed, state).draw_uniform(kWorkerCount);
   };
-  std::vector<StateId> interleaved;
+  std::vector<Id> interleaved;
   interleaved.reserve(order.size());
   std::array<std::size_t, kWorkerCount> cursors{};
   for (unsigned worker = 0; interleaved.size() < order.size(); worker = (worker + 1) % kWorkerCount) {
@@ -135,19 +136,19 @@ std::vector<StateId> interleave_workers(const std::vector<StateId>& order, std::
   return interleaved;
 }
 
-std::vector<StateId> list_states(const Generator& generator, const GeneratorOptions& options) {
-  const std::uint64_t required_bytes = kTraversalBytesPerState * options.state_count;
-  if (required_bytes > options.memory_limit_bytes) {
-    throw InvalidInputError(fmt::format(
-        "this numbering traverses all {} states, even for one part, and needs {} of memory, but only {} are "
-        "available; the native, hashed and sharded numberings need none",
-        format_count(options.state_count), format_bytes(required_bytes),
-        format_bytes(options.memory_limit_bytes)));
-  }
-  if (options.numbering == StateNumbering::kDepthFirst) return Traversal(generator).list_depth_first();
-  std::vector<StateId> order = Traversal(generator).list_breadth_first();
-  if (options.numbering == StateNumbering::kInterleaved) return interleave_workers(order, options.seed);
-  return order;
+/// The tables have elements of type `Id`.
+template <typename Id>
+std::unique_ptr<Generator> renumber_by_traversal(std::unique_ptr<Generator> generator,
+                                                 const GeneratorOptions& options) {
+  constexpr std::uint64_t kBytesPerState = 2 * sizeof(Id) + 1;  // Two tables of states, and a bit set.
+  require_table_memory(options, kBytesPerState * options.state_count,
+                       "this numbering traverses all states, unlike the native, hashed and sharded ones");
+  std::vector<Id> order = options.numbering == StateNumbering::kDepthFirst
+                              ? Traversal<Id>(*generator).list_depth_first()
+                              : Traversal<Id>(*generator).list_breadth_first();
+  if (options.numbering == StateNumbering::kInterleaved) order = interleave_workers(order, options.seed);
+  return std::make_unique<RenumberedGenerator<StoredPermutation<Id>>>(
+      std::move(generator), StoredPermutation<Id>(std::move(order)));
 }
 
 }  // namespace
@@ -164,9 +165,9 @@ std::unique_ptr<Generator> renumber_states(std::unique_ptr<Generator> generator,
         std::move(generator),
         ShardedPermutation(options.state_count, RandomStream(options.seed, kHashStreamKey)));
   }
-  StoredPermutation permutation(list_states(*generator, options));
-  return std::make_unique<RenumberedGenerator<StoredPermutation>>(std::move(generator),
-                                                                  std::move(permutation));
+  return get_id_width(options.state_count) == IdWidth::k32
+             ? renumber_by_traversal<std::uint32_t>(std::move(generator), options)
+             : renumber_by_traversal<std::uint64_t>(std::move(generator), options);
 }
 
 }  // namespace dfamin

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "automaton/types.h"
 #include "generate/random_stream.h"
-#include "rows/ids.h"
 
 namespace dfamin {
 
@@ -13,7 +13,7 @@ namespace dfamin {
 /// high and low half of a value, with tabulated round functions. Under 2 sqrt(size) last values are fixed.
 class Permutation {
  public:
-  Permutation(StateId size, RandomStream random)
+  Permutation(StateNumber size, RandomStream random)
       : low_bits_(std::bit_width(size) / 2),
         low_mask_((1U << low_bits_) - 1),
         high_count_(size >> low_bits_),
@@ -21,37 +21,37 @@ class Permutation {
         low_keys_(draw_table(high_count_, low_mask_ + 1, random)),
         last_offsets_(draw_table(low_mask_ + 1, high_count_, random)) {}
 
-  StateId get_image(StateId value) const {
+  StateNumber get_image(StateNumber value) const {
     if (value >> low_bits_ == high_count_) return value;
-    const StateId high = rotate_high(value >> low_bits_, first_offsets_[value & low_mask_]);
-    const StateId low = (value & low_mask_) ^ low_keys_[high];
+    const StateNumber high = rotate_high(value >> low_bits_, first_offsets_[value & low_mask_]);
+    const StateNumber low = (value & low_mask_) ^ low_keys_[high];
     return rotate_high(high, last_offsets_[low]) << low_bits_ | low;
   }
 
-  StateId get_preimage(StateId value) const {
+  StateNumber get_preimage(StateNumber value) const {
     if (value >> low_bits_ == high_count_) return value;
-    const StateId high = rotate_high(value >> low_bits_, high_count_ - last_offsets_[value & low_mask_]);
-    const StateId low = (value & low_mask_) ^ low_keys_[high];
+    const StateNumber high = rotate_high(value >> low_bits_, high_count_ - last_offsets_[value & low_mask_]);
+    const StateNumber low = (value & low_mask_) ^ low_keys_[high];
     return rotate_high(high, high_count_ - first_offsets_[low]) << low_bits_ | low;
   }
 
  private:
-  using Table = std::vector<std::uint16_t>;
+  using Table = std::vector<std::uint32_t>;
 
-  static Table draw_table(StateId size, StateId limit, RandomStream& random) {
+  static Table draw_table(StateNumber size, StateNumber limit, RandomStream& random) {
     Table table(size);
-    for (std::uint16_t& entry : table) entry = random.draw_uniform(limit);
+    for (std::uint32_t& entry : table) entry = random.draw_uniform(get_low_bits(limit));
     return table;
   }
 
   /// Adds modulo `high_count_`. If the subtraction wraps around, the minimum discards it.
-  StateId rotate_high(StateId high, StateId offset) const {
+  StateNumber rotate_high(StateNumber high, StateNumber offset) const {
     return std::min(high + offset, high + offset - high_count_);
   }
 
   unsigned low_bits_;
-  StateId low_mask_;
-  StateId high_count_;
+  StateNumber low_mask_;
+  StateNumber high_count_;
   Table first_offsets_;
   Table low_keys_;
   Table last_offsets_;

@@ -38,22 +38,25 @@ constexpr Label kPreambleLabelBit = 1U << 31;
 
 /// How `state_count` divides into factors. A context is `count * flag_set_count + flags`.
 struct ProductSizes {
-  explicit ProductSizes(const GeneratorOptions& options) : context_size(options.state_count) {
-    if (options.state_count < kCountLimit * kMinFlagSetCount * kMinContextSize) return;
+  explicit ProductSizes(const GeneratorOptions& options) {
+    if (options.state_count < StateNumber{kCountLimit} * kMinFlagSetCount * kMinContextSize) {
+      context_size = to_id(options.state_count);
+      return;
+    }
     repeat_bound = std::min(options.depth, kMaxRepeatBound);
     const StateId max_context_size = kMaxOuterCount + kMaxInnerCount * std::min<StateId>(repeat_bound, 1000);
     flag_set_count =
-        std::max(kMinFlagSetCount, (options.state_count / kCountLimit - 1) / max_context_size + 1);
+        std::max(kMinFlagSetCount, to_id((options.state_count / kCountLimit - 1) / max_context_size + 1));
     context_count = kCountLimit * flag_set_count;
-    context_size = options.state_count / context_count;
-    preamble_size = options.state_count % context_count;
+    context_size = to_id(options.state_count / context_count);
+    preamble_size = to_id(options.state_count % context_count);
     const double counted_sets = (context_count / options.reduction - flag_set_count) / (kCountLimit - 1);
     counted_set_count = std::lround(std::max(counted_sets, 0.0));
     repeat_budget = context_size - std::min(context_size / 4, kMaxOuterCount);
     inner_count = std::max<StateId>(1, repeat_budget / (repeat_bound + 1));
   }
 
-  StateId context_size;
+  StateId context_size = 0;
   StateId flag_set_count = 1;
   StateId counted_set_count = 1;
   StateId context_count = 1;
@@ -91,7 +94,7 @@ struct Run {
   std::uint32_t distance;  ///< From the root of context 0.
   std::uint32_t context;
   std::uint32_t band;  ///< The depth, or the greatest depth plus the position.
-  StateId first_state;
+  StateNumber first_state;
 };
 
 class ProductGenerator final : public Generator {
@@ -101,12 +104,16 @@ class ProductGenerator final : public Generator {
         sizes_(options),
         literals_{std::min(options.symbol_count, kMaxMatcherSymbolCount)},
         class_end_(literals_.symbol_count - (literals_.symbol_count + 1) / 4) {
-    number_runs(build_literals(RandomStream(options.seed, 0)));
+    const std::vector<StateId> patterns = build_literals(RandomStream(options.seed, 0));
+    require_table_memory(options, (sizeof(Run) + sizeof(StateNumber)) * count_runs(),
+                         "it lists the contexts");
+    number_runs(patterns);
   }
 
   Shape get_shape() const override { return shape_; }
-  StateId get_minimal_state_count() const override {
-    const StateId merged_count = (sizes_.flag_set_count - sizes_.counted_set_count) * (kCountLimit - 1);
+  StateNumber get_minimal_state_count() const override {
+    const StateNumber merged_count =
+        StateNumber{sizes_.flag_set_count - sizes_.counted_set_count} * (kCountLimit - 1);
     return shape_.state_count - merged_count * sizes_.context_size;
   }
 
@@ -134,6 +141,10 @@ class ProductGenerator final : public Generator {
   }
 
   std::uint32_t get_band_count() const { return all_.get_level_count() + last_position_; }
+  std::size_t count_runs() const { return std::size_t{sizes_.context_count} * get_band_count(); }
+  std::size_t get_run_index(std::uint32_t context, std::uint32_t band) const {
+    return std::size_t{context} * get_band_count() + band;
+  }
   std::uint32_t get_position(std::uint32_t band) const {
     return band < all_.get_level_count() ? 0 : band - all_.get_level_count() + 1;
   }
@@ -141,6 +152,7 @@ class ProductGenerator final : public Generator {
   /// Orders the runs by their distance from the start, as a breadth-first search does.
   void number_runs(std::span<const StateId> patterns) {
     const auto get_length = [&](Label trigger) { return depths_[patterns[trigger - 1]] + 1; };
+    runs_.reserve(count_runs());
     for (std::uint32_t context = 0; context < sizes_.context_count; ++context) {
       std::uint32_t distance = 0;
       if (context >= sizes_.flag_set_count)
@@ -156,37 +168,37 @@ class ProductGenerator final : public Generator {
     std::ranges::sort(runs_, {},
                       [](const Run& run) { return std::tuple(run.distance, run.context, run.band); });
     run_offsets_.resize(runs_.size());
-    StateId state = sizes_.preamble_size;
+    StateNumber state = sizes_.preamble_size;
     for (Run& run : runs_) {
       const std::uint32_t position = get_position(run.band);
       const StateId first_index = position == 0 ? all_.starts[run.band] : 0;
       run.first_state = state;
-      run_offsets_[run.context * get_band_count() + run.band] = state - first_index;
+      run_offsets_[get_run_index(run.context, run.band)] = state - first_index;
       state +=
           position == 0 ? all_.starts[run.band + 1] - first_index : inner_.count_shallower_states(position);
     }
   }
 
-  StateId get_state(std::uint32_t context, std::uint32_t position, StateId literal_state) const {
-    const StateId* offsets = &run_offsets_[std::size_t{context} * get_band_count()];
+  StateNumber get_state(std::uint32_t context, std::uint32_t position, StateId literal_state) const {
+    const StateNumber* offsets = &run_offsets_[get_run_index(context, 0)];
     return position == 0 ? offsets[depths_[literal_state]] + all_.indexes[literal_state]
                          : offsets[all_.get_level_count() + position - 1] + inner_.indexes[literal_state];
   }
 
-  void fill_rows(StateId first_state, DenseRows& rows) const override {
+  void fill_rows(StateNumber first_state, DenseRows64& rows) const override {
     auto next_run = std::ranges::upper_bound(runs_, first_state, {}, &Run::first_state);
-    for (StateId row = 0; row < rows.get_row_count(); ++row) {
-      const StateId state = first_state + row;
-      const std::span<StateId> targets = rows.get_row(row);
+    for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+      const StateNumber state = first_state + row;
+      const std::span<StateNumber> targets = rows.get_row(row);
       if (next_run != runs_.end() && state == next_run->first_state) ++next_run;
       if (state < sizes_.preamble_size) {
         fill_product_row(0, 0, 0, targets);
         targets[kFillerSymbol] = state + 1;
-        rows.labels[row] = kPreambleLabelBit | state;
+        rows.labels[row] = kPreambleLabelBit | to_id(state);
       } else {
         const Run& run = next_run[-1];
         const std::uint32_t position = get_position(run.band);
-        const StateId index = state - run_offsets_[run.context * get_band_count() + run.band];
+        const StateNumber index = state - run_offsets_[get_run_index(run.context, run.band)];
         rows.labels[row] =
             fill_product_row(run.context, position, (position == 0 ? all_ : inner_).states[index], targets);
       }
@@ -195,7 +207,7 @@ class ProductGenerator final : public Generator {
   }
 
   Label fill_product_row(std::uint32_t context, std::uint32_t position, StateId literal_state,
-                         std::span<StateId> targets) const {
+                         std::span<StateNumber> targets) const {
     const std::span<const StateId> literal_row = literals_.get_row(literal_state);
     const std::uint32_t next_position = position == 0 || position == last_position_ ? 0 : position + 1;
     for (std::uint32_t symbol = 0; symbol < literal_row.size(); ++symbol)
@@ -230,7 +242,8 @@ class ProductGenerator final : public Generator {
   TrieLevels all_;
   std::vector<std::uint32_t> depths_;  ///< By literal state.
   std::vector<Run> runs_;              ///< In order of their states.
-  std::vector<StateId> run_offsets_;  ///< By context and band: a state minus its index in `all_` or `inner_`.
+  std::vector<StateNumber>
+      run_offsets_;  ///< By context and band: a state minus its index in `all_` or `inner_`.
 };
 
 }  // namespace

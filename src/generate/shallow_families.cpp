@@ -9,7 +9,7 @@ namespace dfamin {
 namespace {
 
 constexpr Label kUniqueLabel = 2;
-constexpr StateId kStatesPerUnreachableState = 50;
+constexpr StateNumber kStatesPerUnreachableState = 50;
 constexpr std::uint32_t kSinkPercent = 30;
 
 class ShallowGenerator : public UnrolledGenerator {
@@ -18,10 +18,10 @@ class ShallowGenerator : public UnrolledGenerator {
 
  private:
   /// Writes the targets of the symbols from 1.
-  virtual void fill_other_targets(StateId core_state, RandomStream& random,
-                                  std::span<StateId> targets) const = 0;
+  virtual void fill_other_targets(StateNumber core_state, RandomStream& random,
+                                  std::span<StateNumber> targets) const = 0;
 
-  Label fill_core_row(StateId core_state, std::span<StateId> targets) const final {
+  Label fill_core_row(StateNumber core_state, std::span<StateNumber> targets) const final {
     RandomStream random = make_stream(StreamKind::kCoreState, core_state);
     targets[0] = get_successor(core_state);
     fill_other_targets(core_state, random, targets.subspan(1));
@@ -32,20 +32,20 @@ class ShallowGenerator : public UnrolledGenerator {
 class RandomGenerator final : public ShallowGenerator {
   using ShallowGenerator::ShallowGenerator;
 
-  void fill_other_targets(StateId, RandomStream& random, std::span<StateId> targets) const override {
-    for (StateId& target : targets) target = random.draw_uniform(get_minimal_state_count());
+  void fill_other_targets(StateNumber, RandomStream& random, std::span<StateNumber> targets) const override {
+    for (StateNumber& target : targets) target = random.draw_uniform64(get_minimal_state_count());
   }
 };
 
 class SinkGenerator final : public ShallowGenerator {
   using ShallowGenerator::ShallowGenerator;
 
-  void fill_other_targets(StateId, RandomStream& random, std::span<StateId> targets) const override {
-    const StateId core_size = get_minimal_state_count();
+  void fill_other_targets(StateNumber, RandomStream& random, std::span<StateNumber> targets) const override {
+    const StateNumber core_size = get_minimal_state_count();
     const auto other_count = static_cast<std::uint32_t>(targets.size());
-    for (StateId& target : targets) {
+    for (StateNumber& target : targets) {
       const bool is_sink = random.draw_uniform(100 * other_count) < kSinkPercent * (other_count + 1);
-      const StateId zipf_target = core_size - 1 - random.draw_zipf(core_size);
+      const StateNumber zipf_target = core_size - 1 - random.draw_zipf(core_size);
       target = is_sink ? 0 : zipf_target;
     }
   }
@@ -54,7 +54,8 @@ class SinkGenerator final : public ShallowGenerator {
 class CycleGenerator final : public ShallowGenerator {
   using ShallowGenerator::ShallowGenerator;
 
-  void fill_other_targets(StateId core_state, RandomStream&, std::span<StateId> targets) const override {
+  void fill_other_targets(StateNumber core_state, RandomStream&,
+                          std::span<StateNumber> targets) const override {
     std::ranges::fill(targets, get_successor(core_state));
   }
 };

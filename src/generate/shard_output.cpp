@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/hash.h"
 #include "shardfile/shard_writer.h"
 
 namespace dfamin {
@@ -13,7 +14,7 @@ constexpr std::uint32_t kMaxWorkerCount = 1U << (64 - kIndexBits);
 
 /// The IDs ascend with the states, so a reader restores the numbering.
 UserId get_user_id(std::uint64_t state, std::uint64_t state_count, std::uint32_t worker_count) {
-  const auto worker = static_cast<std::uint32_t>(((state + 1) * worker_count - 1) / state_count);
+  const auto worker = static_cast<std::uint32_t>((Uint128{state + 1} * worker_count - 1) / state_count);
   return UserId{worker} << kIndexBits |
          (state - PartSelector{worker, worker_count}.get_range(state_count).first_state);
 }
@@ -23,7 +24,7 @@ struct Records {
   Buffer<TransitionRecord> transitions;
 };
 
-Records select_records(const DenseRows32& rows, StateNumber first_state, StateNumber state_count,
+Records select_records(const DenseRows64& rows, StateNumber first_state, StateNumber state_count,
                        PartSelector part) {
   const StateRange owned = part.get_range(state_count);
   Records records;
@@ -35,7 +36,7 @@ Records select_records(const DenseRows32& rows, StateNumber first_state, StateNu
         records.matches.push_back({id, label + offset});
     }
     for (std::uint32_t symbol = 0; symbol < rows.symbol_count; ++symbol) {
-      const std::uint32_t target = rows.get_row(row)[symbol];
+      const StateNumber target = rows.get_row(row)[symbol];
       if (owned.contains_state(target))
         records.transitions.push_back(
             {id, symbol, UserId{part.index} << kIndexBits | (target - owned.first_state)});
@@ -56,13 +57,13 @@ WrittenShard write_generated_shard(const std::string& path, const Generator& gen
   ShardWriter writer(
       path, {shape.symbol_count, part.count, get_user_id(shape.start_state, shape.state_count, part.count)},
       part.index, thread_count);
-  OrderedPipeline<DenseRows32, Records> pipeline(thread_count, [&](const Records& records) {
+  OrderedPipeline<DenseRows64, Records> pipeline(thread_count, [&](const Records& records) {
     writer.add_matches(records.matches);
     writer.add_transitions(records.transitions);
   });
   const StateNumber chunk_size = StateNumber{1} << get_chunk_bits(shape);
   for (StateNumber first_state = 0; first_state < shape.state_count; first_state += chunk_size) {
-    pipeline.submit_task([&, first_state](DenseRows32& rows) {
+    pipeline.submit_task([&, first_state](DenseRows64& rows) {
       generator.generate_rows(first_state, std::min(chunk_size, shape.state_count - first_state), rows);
       return select_records(rows, first_state, shape.state_count, part);
     });

@@ -4,18 +4,18 @@
 
 namespace dfamin {
 
-ShardedPermutation::ShardedPermutation(StateId size, RandomStream random)
+ShardedPermutation::ShardedPermutation(StateNumber size, RandomStream random)
     : full_window_count_(size / kWindowSize) {
-  for (StateId worker = 0; worker < kWorkerCount; ++worker)
+  for (StateNumber worker = 0; worker < kWorkerCount; ++worker)
     first_images_[worker] = size / kWorkerCount * worker + std::min(worker, size % kWorkerCount);
   for (StateId index = 0; index < kFullTableCount; ++index) tables_[index] = draw_table(kWindowSize, random);
-  tables_.back() = draw_table(size % kWindowSize, random);
+  tables_.back() = draw_table(get_low_bits(size % kWindowSize), random);
 }
 
-StateId ShardedPermutation::get_preimage(StateId value) const {
-  const StateId worker = std::ranges::upper_bound(first_images_, value) - first_images_.begin() - 1;
-  const StateId index = value - first_images_[worker];
-  const StateId window = index / kStatesPerWorker;
+StateNumber ShardedPermutation::get_preimage(StateNumber value) const {
+  const std::size_t worker = std::ranges::upper_bound(first_images_, value) - first_images_.begin() - 1;
+  const StateNumber index = value - first_images_[worker];
+  const StateNumber window = index / kStatesPerWorker;
   return window * kWindowSize +
          get_table(window).offsets[worker * kStatesPerWorker + index % kStatesPerWorker];
 }
@@ -27,7 +27,7 @@ ShardedPermutation::WindowTable ShardedPermutation::draw_table(StateId window_si
     workers[offset] = offset % kWorkerCount;
     std::swap(workers[offset], workers[random.draw_uniform(offset + 1)]);
   }
-  WindowTable table{std::vector<StateId>(window_size), std::vector<StateId>(kWindowSize)};
+  WindowTable table{std::vector<StateNumber>(window_size), std::vector<StateId>(kWindowSize)};
   std::array<StateId, kWorkerCount> state_counts{};
   for (StateId offset = 0; offset < window_size; ++offset) {
     const StateId worker = workers[offset];

@@ -16,14 +16,14 @@ class ShardedPermutation {
  public:
   static constexpr StateId kWorkerCount = 400;
 
-  ShardedPermutation(StateId size, RandomStream random);
+  ShardedPermutation(StateNumber size, RandomStream random);
 
-  StateId get_image(StateId value) const {
-    const StateId window = value / kWindowSize;
+  StateNumber get_image(StateNumber value) const {
+    const StateNumber window = value / kWindowSize;
     return get_table(window).images[value % kWindowSize] + window * kStatesPerWorker;
   }
 
-  StateId get_preimage(StateId value) const;
+  StateNumber get_preimage(StateNumber value) const;
 
  private:
   static constexpr StateId kStatesPerWorker = 32;  ///< In a full window.
@@ -31,19 +31,19 @@ class ShardedPermutation {
   static constexpr StateId kFullTableCount = 8;
 
   struct WindowTable {
-    std::vector<StateId> images;   ///< By offset in the window, as if it were the first window.
-    std::vector<StateId> offsets;  ///< By worker, then by the index among its states in the window.
+    std::vector<StateNumber> images;  ///< By offset in the window, as if it were the first window.
+    std::vector<StateId> offsets;     ///< By worker, then by the index among its states in the window.
   };
 
   WindowTable draw_table(StateId window_size, RandomStream& random) const;
 
-  const WindowTable& get_table(StateId window) const {
+  const WindowTable& get_table(StateNumber window) const {
     return tables_[window == full_window_count_ ? kFullTableCount : mix_bits(window) % kFullTableCount];
   }
 
-  StateId full_window_count_;
-  std::array<StateId, kWorkerCount> first_images_{};     ///< Of each worker.
-  std::array<WindowTable, kFullTableCount + 1> tables_;  ///< The last one is for the partial last window.
+  StateNumber full_window_count_;
+  std::array<StateNumber, kWorkerCount> first_images_{};  ///< Of each worker.
+  std::array<WindowTable, kFullTableCount + 1> tables_;   ///< The last one is for the partial last window.
 };
 
 }  // namespace dfamin

@@ -5,7 +5,6 @@
 #include "generate/generator.h"
 #include "generate/permutation.h"
 #include "generate/random_stream.h"
-#include "rows/ids.h"
 
 namespace dfamin {
 
@@ -18,32 +17,32 @@ namespace dfamin {
 class UnrolledGenerator : public Generator {
  public:
   /// The last `unreachable_count` indexes get random rows, and no edge from the others.
-  explicit UnrolledGenerator(const GeneratorOptions& options, StateId unreachable_count = 0);
+  explicit UnrolledGenerator(const GeneratorOptions& options, StateNumber unreachable_count = 0);
 
   Shape get_shape() const final { return shape_; }
-  StateId get_minimal_state_count() const final { return core_size_; }
+  StateNumber get_minimal_state_count() const final { return core_size_; }
 
  protected:
-  StateId get_successor(StateId core_state) const {
+  StateNumber get_successor(StateNumber core_state) const {
     return core_state + 1 == core_size_ ? 0 : core_state + 1;
   }
 
   enum class StreamKind : std::uint64_t { kCoreState, kLayer, kIndex, kPermutation };
-  RandomStream make_stream(StreamKind kind, StateId key) const {
-    return {seed_, static_cast<std::uint64_t>(kind) << 32 | key};
+  RandomStream make_stream(StreamKind kind, StateNumber key) const {
+    return {seed_, static_cast<std::uint64_t>(kind), key};
   }
 
  private:
   /// Writes the targets of `core_state`, one of which is get_successor(core_state). Returns its label.
-  virtual Label fill_core_row(StateId core_state, std::span<StateId> targets) const = 0;
+  virtual Label fill_core_row(StateNumber core_state, std::span<StateNumber> targets) const = 0;
 
-  void fill_rows(StateId first_state, DenseRows& rows) const final;
-  Label fill_unscrambled_row(StateId index, std::span<StateId> targets) const;
+  void fill_rows(StateNumber first_state, DenseRows64& rows) const final;
+  Label fill_unscrambled_row(StateNumber index, std::span<StateNumber> targets) const;
 
   Shape shape_;
   std::uint64_t seed_;
-  StateId reachable_count_;
-  StateId core_size_;
+  StateNumber reachable_count_;
+  StateNumber core_size_;
   Permutation permutation_;  ///< From indexes to states.
 };
 

@@ -8,6 +8,7 @@
 #include <functional>
 #include <set>
 
+#include "generate/permutation.h"
 #include "generate/sharded_permutation.h"
 #include "tests/support/moore.h"
 
@@ -117,6 +118,32 @@ TEST_P(FamilyTest, UsesTheWholeIdRangeAtTheStateLimit) {
   EXPECT_GT(generator->get_minimal_state_count(), 4'000'000'000);
 }
 
+TEST_P(FamilyTest, UsesTheWholeIdRangeBeyond32Bits) {
+  constexpr StateNumber kStateCount = (StateNumber{1} << 35) - 3;
+  GeneratorOptions options{.family = GetParam(), .state_count = kStateCount, .symbol_count = 6, .depth = 300};
+  const auto native = make_generator(options);
+  options.numbering = StateNumbering::kSharded;
+  const auto sharded = make_generator(options);
+  const ShardedPermutation permutation(kStateCount, RandomStream(options.seed, ~std::uint64_t{0}));
+  EXPECT_GT(native->get_minimal_state_count(), kStateCount / 10 * 9);
+  RandomStream random(1, 1);
+  DenseRows64 expected;
+  DenseRows64 row;
+  std::set<StateNumber> high_words;
+  for (unsigned sample = 0; sample < 2000; ++sample) {
+    const StateNumber state = random.draw_uniform64(kStateCount);
+    native->generate_rows(state, 1, expected);
+    for (StateNumber& target : expected.targets) {
+      ASSERT_LT(target, kStateCount);
+      high_words.insert(target >> 32);
+      target = permutation.get_image(target);
+    }
+    sharded->generate_rows(permutation.get_image(state), 1, row);
+    ASSERT_TRUE(row == expected) << state;
+  }
+  EXPECT_EQ(high_words.size(), 8);
+}
+
 TEST_P(FamilyTest, GivesTheSameAutomatonInEveryNumbering) {
   for (const StateId state_count : {1, 2, 70, 3001}) {
     GeneratorOptions options{GetParam(), state_count, 6, 4, 1.5, 20};
@@ -152,6 +179,20 @@ TEST(NumberingTest, FollowsTheOrderOfItsSearch) {
 
   EXPECT_GT(count_states_without_lower_predecessor(generate_in(StateNumbering::kInterleaved)), 500);
   EXPECT_GT(count_states_without_lower_predecessor(generate_in(StateNumbering::kHashed)), 500);
+}
+
+TEST(NumberingTest, HashedIsInvertibleBeyond32Bits) {
+  for (const StateNumber size : {StateNumber{1} << 32, (StateNumber{1} << 35) - 3, StateNumber{1} << 40}) {
+    RandomStream random(1, size);
+    const Permutation permutation(size, random);
+    StateNumber max_image = 0;
+    for (StateNumber value = 0; value < 1000; ++value) {
+      max_image = std::max(max_image, permutation.get_image(value));
+      const StateNumber image = random.draw_uniform64(size);
+      ASSERT_EQ(permutation.get_image(permutation.get_preimage(image)), image);
+    }
+    EXPECT_THAT(max_image, testing::AllOf(testing::Gt(size / 10 * 9), testing::Lt(size)));
+  }
 }
 
 TEST(NumberingTest, ShardedHasOneAscendingRangePerWorker) {
@@ -253,7 +294,11 @@ TEST(GeneratorTest, RejectsInvalidOptions) {
   };
   expect_error({.family = "tree", .state_count = 1}, "family is 'tree'");
   expect_error({.family = "sink", .state_count = 0}, "state_count is 0");
-  expect_error({.family = "sink", .state_count = kNoState}, "state_count is 4294967295");
+  expect_error({.family = "sink", .state_count = (StateNumber{1} << 40) + 1}, "state_count is 1099511627777");
+  expect_error({.family = "literal", .state_count = StateNumber{1} << 35, .depth = 4},
+               "depth is 4, which needs");
+  expect_error({.family = "mixed", .state_count = StateNumber{1} << 40, .depth = 1},
+               "depth is 1, which needs");
   expect_error({.family = "sink", .state_count = 1, .symbol_count = 4097}, "symbol_count is 4097");
   expect_error({.family = "ids", .state_count = 1, .symbol_count = 3}, "symbol_count is 3");
   expect_error({.family = "sink", .state_count = 1, .reduction = 0.5}, "reduction is 0.5");

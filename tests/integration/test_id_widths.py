@@ -1,5 +1,6 @@
 """Version 2 parts, parts of automata with over 2^32 states, and the engine with 64-bit IDs."""
 
+import gzip
 import random
 import signal
 import struct
@@ -122,11 +123,27 @@ def test_state_count_must_fit_the_version(dfamin, tmp_path, version, state_count
     assert f"state_count is {state_count}, expected 1 to" in dfamin.run("info", path, exit_code=2).stderr
 
 
-def test_jobs_are_refused_beyond_32_bits(cluster, job_name, tmp_path):
-    path = write_bytes(tmp_path / "part.dfa", Part(2**32 - 1, 0, [(0, 0)]).encode_table(2))
-    for arguments in [("upload", job_name, path), ("estimate", path, "--nodes", 400, "--memory-mib", 8192)]:
-        assert f"expected at most {MAX_VERSION_1_STATE_COUNT}" in cluster.run(*arguments, exit_code=2).stderr
+def test_job_beyond_the_memory_is_refused_with_the_figures(cluster, job_name, tmp_path):
+    path = write_bytes(tmp_path / "part.dfa", Part(2**40, 0, [(0, 0)]).encode_table(2))
+    assert "1,099,511,627,776 states alone" in cluster.run("upload", job_name, path, exit_code=1).stderr
     cluster.run("status", job_name, exit_code=2)
+    compressed = tmp_path / "whole.dfa.gz"  # Its size does not reveal that it has no rows.
+    compressed.write_bytes(gzip.compress(HEADER.pack(b"DFATABLE", 2, 1, 2**40, 0, 0, 2**40)))
+    process = cluster.run("minimize", compressed, "-o", tmp_path / "out.dfa", exit_code=1)
+    assert "1,099,511,627,776 states need over" in process.stderr
+
+
+def test_estimate_counts_64_bit_ids_and_the_remaining_doublings(dfamin, tmp_path):
+    def estimate_cluster(state_count, node_count, *options):
+        path = tmp_path / "part.dfa"
+        dfamin.run("generate", "product", "--states", state_count, "--part", "50001/100000", "-o", path)
+        return dfamin.run_json("estimate", path, "--nodes", node_count, "--memory-mib", 8192, *options)
+
+    narrow, wide = (estimate_cluster(2_000_000_000, 200, "--id-bits", bits) for bits in (32, 64))
+    assert narrow["memory_bytes_per_node"] < wide["memory_bytes_per_node"]
+    assert narrow["remaining_doubling_count"] == 3
+    assert estimate_cluster(16_000_000_000, 200)["remaining_doubling_count"] == 0
+    assert estimate_cluster(16_000_000_000, 100)["remaining_doubling_count"] is None
 
 
 def run_minimize(dfamin, directory, *arguments):

@@ -46,6 +46,17 @@ std::uint64_t get_cluster_memory(std::size_t node_count, std::uint64_t memory_li
   return get_admissible_memory(view, list_member_ids(view));
 }
 
+std::optional<std::size_t> count_remaining_doublings(InputStatistics input, std::uint64_t cluster_bytes) {
+  std::optional<std::size_t> count;
+  while (input.shape.state_count <= get_max_state_count(IdWidth::k64) &&
+         estimate_resources(input).memory_bytes <= cluster_bytes) {
+    count = count ? *count + 1 : 0;
+    input.shape.state_count *= 2;
+    input.scale_counts(2);
+  }
+  return count;
+}
+
 }  // namespace
 
 ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
@@ -65,9 +76,12 @@ ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
   };
   DiskDemand disk = get_required_disk(estimate, make_cluster_view(node_count, memory_limit_bytes));
   disk.stored_bytes += input.input_bytes + input.input_bytes / kInputOverheadDivisor + kMinInputOverheadBytes;
-  return {find_limit(estimate.memory_bytes), find_limit(estimate.in_memory_bytes),
-          disk.get_bytes_per_node(node_count, node_count), find_node_count(estimate.memory_bytes),
-          find_node_count(estimate.in_memory_bytes)};
+  return {find_limit(estimate.memory_bytes),
+          find_limit(estimate.in_memory_bytes),
+          disk.get_bytes_per_node(node_count, node_count),
+          find_node_count(estimate.memory_bytes),
+          find_node_count(estimate.in_memory_bytes),
+          count_remaining_doublings(input, get_cluster_memory(node_count, memory_limit_bytes))};
 }
 
 }  // namespace dfamin

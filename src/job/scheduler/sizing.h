@@ -16,6 +16,8 @@ struct ClusterSizing {
   // For the given memory limit. Empty if kMaxNodeCount are too few.
   std::optional<std::size_t> min_node_count;
   std::optional<std::size_t> in_memory_node_count;
+  /// For both: how often the states can double until the memory refuses the job. Empty if it does so now.
+  std::optional<std::size_t> remaining_doubling_count;
 };
 
 ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,

@@ -110,7 +110,8 @@ void require_symbol_hash(const Job& job, const std::optional<std::string>& expec
 }
 
 JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
-                           const std::shared_ptr<JobStore>& store, std::span<const PartRecord> parts) {
+                           const std::shared_ptr<JobStore>& store, std::span<const PartRecord> parts,
+                           IdWidth min_id_width) {
   const auto view = node.membership.get_view();
   if (!view->is_healthy(node.config.address.id))
     throw UnavailableError("this node has not joined the cluster");
@@ -122,7 +123,8 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
   InputStatistics statistics{
       .shape = specification.shape,
       .input_bytes = specification.input_bytes,
-      .is_permuted = std::ranges::any_of(input.automaton.rows, &DatasetSegment::permuted_piece_count)};
+      .is_permuted = std::ranges::any_of(input.automaton.rows, &DatasetSegment::permuted_piece_count),
+      .min_id_width = min_id_width};
   for (const PartRecord& part : parts) {
     statistics.patch_count += part.patch_count;
     statistics.run_count += part.run_count;
@@ -156,7 +158,8 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
     require_symbol_hash(job, symbol_hash);
     JobRecord record = job.record;
     record.state = JobState::kQueued;
-    record.specification = admit_job(node, poller, stores.open_store(job, Retention::kInput), parts);
+    record.specification =
+        admit_job(node, poller, stores.open_store(job, Retention::kInput), parts, options.min_id_width);
     record.specification.input_digest = input_digest;
     record.specification.has_input_digest = true;
     record.specification.has_metadata_segments =

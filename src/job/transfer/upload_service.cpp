@@ -30,7 +30,6 @@ void validate_next_part(const PartRange* previous, const PartRange& part) {
   std::vector descriptions{describe_part(part, "new")};
   if (previous != nullptr) descriptions.push_back(describe_part(*previous, "new"));
   validate_parts(descriptions);
-  validate_job_size(descriptions[0]);
 }
 
 /// For the requests that tell a client the job's ID. All others must have that.
