@@ -29,6 +29,10 @@ unsigned choose_weight_shift(const Shape& shape) {
   return get_bit_width(2 * state_count / (UINT32_MAX - state_count));
 }
 
+StateCount compute_weight(unsigned exponent, unsigned shift) {
+  return StateCount{1} << (std::max(exponent, shift) - shift);
+}
+
 /// Sets kWasRenumbered from the child indexes of the local states, and clears those.
 void retire_child_indexes(SweepStates& states) {
   StateId* child_index = states.child_indexes.data();
@@ -70,58 +74,76 @@ SweepPartition::SweepPartition(const RefineContext& context, const Regions& regi
   }
 }
 
+void SweepPartition::add_touched_states(const Chunk& chunk, std::span<const std::uint32_t> indexes,
+                                        const std::uint64_t* sums, const SweepHash& hash,
+                                        KeyPages& keys) const {
+  std::array<SweepKey, KeyTable::kMaxBatchSize> batch;
+  const auto [blocks, flags] = std::pair(states_.blocks.data(), states_.flags.data());
+  for (std::size_t item = 0; item < indexes.size(); ++item) {
+    // Writes the fields one by one. GCC would assemble a whole key in a vector.
+    const std::uint32_t index = indexes[item];
+    SweepKey& key = batch[item];
+    key.fingerprint = hash.truncate_sum(sums[item], (flags[index] & kIsHeavy) != 0);
+    key.block = blocks[index];
+    key.first_state = chunk.first_state + (index - chunk.first_index);
+    key.weighted_size = compute_weight(weight_exponents_[index], weight_shift_);
+    key.radius = radii_[index];
+    key.source = static_cast<CompactRank>(shard_.rank);
+  }
+  keys.add_states({batch.data(), indexes.size()}, indexes.data());
+}
+
 void SweepPartition::store_parent_blocks() {
   stored_parents_ = parent_store_.store_values<BlockId>(std::move(states_.parent_blocks));
 }
 
-LocalCount SweepPartition::apply_split(BlockSplit& split, RoundLog& log) {
+LocalCount SweepPartition::apply_split(KeyPages& keys, RoundLog& log) {
   stored_parents_.take_values().swap(states_.parent_blocks);
   states_.source_radii.assign(shard_.local_state_count, 0);
   retire_child_indexes(states_);
 
   LocalCount change_count = 0;
-  split.apply_assignments([&](std::span<TouchedState> states, std::span<const Assignment> assignments) {
-    // A store to a flag may alias any captured variable, but no local one.
-    const auto [blocks, parent_blocks, flags, child_indexes, source_radii] =
-        std::tuple(states_.blocks.data(), states_.parent_blocks.data(), states_.flags.data(),
-                   states_.child_indexes.data(), states_.source_radii.data());
-    std::array<MemberUpdate, kUpdateGroupSize> updates;
-    Buffer<bool> key_uses(assignments.size(), false);
-    bool* const is_key_used = key_uses.data();
-    LocalCount new_count = 0;
-    for (std::size_t first = 0; first < states.size(); first += kUpdateGroupSize) {
-      MemberUpdate* end = updates.data();
-      // Whether a state gets a new block is unpredictable, so this loop does not branch on it.
-      for (std::size_t item = first; item < std::min(first + kUpdateGroupSize, states.size()); ++item) {
-        __builtin_prefetch(
-            &assignments[states[std::min(item + kPrefetchDistance, states.size() - 1)].key_index]);
-        const std::uint32_t index = states[item].position;
-        const std::uint32_t key_index = states[item].key_index;
-        const Assignment assignment = assignments[key_index];
-        const bool is_new = assignment.has_new_block();
-        const bool has_effect = (assignment.child_index | StateId{!can_split(assignment.size_class)}) != 0;
-        const StateId old_block = blocks[index];
-        const BlockId block(select_value<StateId>(is_new, assignment.get_block(), old_block));
-        blocks[index] = block;
-        parent_blocks[index] = BlockId(select_value<StateId>(is_new, old_block, parent_blocks[index]));
-        child_indexes[index] = assignment.child_index;
-        source_radii[index] = static_cast<Radius>(assignment.radius);
-        const unsigned is_duplicate =
-            assignment.is_duplicate | unsigned{std::exchange(is_key_used[key_index], true)};
-        const std::uint8_t old_flags = (flags[index] & ~kIsDuplicate) | is_duplicate * kIsDuplicate;
-        flags[index] = select_value<std::uint8_t>(
-            has_effect, (old_flags & ~kSizeFlags) | get_class_flags(assignment.size_class), old_flags);
-        *end = {StateId{index}, block, assignment.size_class};
-        end += static_cast<std::size_t>(has_effect);
-        new_count += static_cast<LocalCount>(is_new);
-      }
-      const std::span group(updates.data(), end);
-      for (MemberUpdate& update : group)
-        update.state = shard_.get_state(LocalIndex(narrow_cast(StateId{update.state})));
-      log.append_updates(group);
-    }
-    change_count += new_count;
-  });
+  keys.apply_assignments(
+      [&](std::span<const KeyedState> states, std::span<const SweepAssignment> assignments) {
+        // A store to a flag may alias any captured variable, but no local one.
+        const auto [blocks, parent_blocks, flags, child_indexes, source_radii] =
+            std::tuple(states_.blocks.data(), states_.parent_blocks.data(), states_.flags.data(),
+                       states_.child_indexes.data(), states_.source_radii.data());
+        std::array<MemberUpdate, kUpdateGroupSize> updates;
+        LocalCount new_count = 0;
+        for (std::size_t first = 0; first < states.size(); first += kUpdateGroupSize) {
+          MemberUpdate* end = updates.data();
+          // Whether a state gets a new block is unpredictable, so this loop does not branch on it.
+          for (std::size_t item = first; item < std::min(first + kUpdateGroupSize, states.size()); ++item) {
+            __builtin_prefetch(
+                &assignments[states[std::min(item + kPrefetchDistance, states.size() - 1)].key_index]);
+            const KeyedState state = states[item];
+            const std::uint32_t index = state.index;
+            const SweepAssignment assignment = assignments[state.key_index];
+            const auto size_class = static_cast<SizeClass>(assignment.size_class);
+            const bool is_new = assignment.has_new_block();
+            const bool has_effect = (assignment.child_index | StateId{!can_split(size_class)}) != 0;
+            const StateId old_block = blocks[index];
+            const BlockId block(select_value<StateId>(is_new, assignment.block, old_block));
+            blocks[index] = block;
+            parent_blocks[index] = BlockId(select_value<StateId>(is_new, old_block, parent_blocks[index]));
+            child_indexes[index] = assignment.child_index;
+            source_radii[index] = assignment.radius;
+            const unsigned is_duplicate = assignment.is_duplicate | state.is_duplicate;
+            const std::uint8_t old_flags = (flags[index] & ~kIsDuplicate) | is_duplicate * kIsDuplicate;
+            flags[index] = select_value<std::uint8_t>(
+                has_effect, (old_flags & ~kSizeFlags) | get_class_flags(size_class), old_flags);
+            *end = {StateId{index}, block, size_class};
+            end += static_cast<std::size_t>(has_effect);
+            new_count += static_cast<LocalCount>(is_new);
+          }
+          const std::span group(updates.data(), end);
+          for (MemberUpdate& update : group)
+            update.state = shard_.get_state(LocalIndex(narrow_cast(StateId{update.state})));
+          log.append_updates(group);
+        }
+        change_count += new_count;
+      });
   return change_count;
 }
 

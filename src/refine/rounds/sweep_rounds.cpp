@@ -5,7 +5,7 @@
 #include "refine/paths/path_hash.h"
 #include "refine/paths/rule_schedule.h"
 #include "refine/rounds/sweep_partition.h"
-#include "refine/split/splitter.h"
+#include "refine/sweep_split/sweep_split.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -33,11 +33,10 @@ class SweepRounds {
         graph_(graph),
         regions_(regions),
         partition_(partition),
-        states_(partition.get_states()),
-        splitter_(context_, partition.get_block_table(), /*moves_remainders=*/false) {
-    splitter_.store.set_used_bytes(context_.input.get_memory_bytes() + graph.get_memory_bytes() +
-                                   kResidentBytesPerState * shard_.local_state_count +
-                                   sizeof(StateId) * graph.get_slot_count());
+        states_(partition.get_states()) {
+    store_.set_used_bytes(context_.input.get_memory_bytes() + graph.get_memory_bytes() +
+                          kResidentBytesPerState * shard_.local_state_count +
+                          sizeof(StateId) * graph.get_slot_count());
     if (rounds.get_round() > 0) graph.get_ghosts().push_values<StateId>(states_.child_indexes);
   }
 
@@ -55,26 +54,26 @@ class SweepRounds {
     }
     partition_.store_parent_blocks();
     LocalCount risen_count = 0;
-    RoundKeys keys;
+    KeyPages keys(shard_, context_.options, partition_.get_block_table().get_layout(), store_);
     if (rounds_.get_round() == 0) {
-      keys = collect_label_keys();
+      collect_label_keys(keys);
     } else if (!rule) {
-      keys = sweep_rows([](std::size_t) { return 0; });
+      sweep_rows(keys, [](std::size_t) { return 0; });
     } else if (rule->rule == JumpRule::kPathHash) {
       const Buffer<std::uint64_t> terms = run_path_hash(rule->lanes);
-      keys = sweep_rows([term = terms.data()](std::size_t index) { return term[index]; });
+      sweep_rows(keys, [term = terms.data()](std::size_t index) { return term[index]; });
     } else {
       shard_.report_step({"closure"});
       if (!closure_) closure_.emplace(regions_, states_);
       risen_count = closure_->run_step(rounds_.recorder);
       closure_.reset();
       states_.source_radii = {};
-      keys = sweep_rows([flags = states_.flags.data(), values = states_.values.data()](std::size_t index) {
+      sweep_rows(keys, [flags = states_.flags.data(), values = states_.values.data()](std::size_t index) {
         return select_value((flags[index] & kHasRisen) != 0, values[index], 0U);
       });
     }
     states_.values = {};
-    const LocalCount change_count = split_blocks(std::move(keys));
+    const LocalCount change_count = split_blocks(keys);
     // A path hash stages only the values that are read, which need not include that of the elected member.
     const std::uint8_t skipped_flags = rule && rule->rule == JumpRule::kDistance ? kIsDuplicate : 0;
     rounds_.finish_records([&](LocalIndex index) {
@@ -112,18 +111,18 @@ class SweepRounds {
            kMinFlushedStateCount;
   }
 
-  RoundKeys collect_label_keys() {
+  /// States with label 0 stay untouched, and so form the remainder of the root block.
+  void collect_label_keys(KeyPages& keys) {
     shard_.report_step({"splitting by label"});
-    const auto find_position = [&](LocalIndex index) {
-      return states_.is_alone(index) ? std::nullopt : std::optional(Position(std::uint32_t{index}));
-    };
-    return splitter_.collect_label_keys(context_.input, find_position, partition_.make_member_reader());
+    Buffer<Label> labels(shard_.local_state_count);
+    context_.input.for_each_label(shard_, [&](LocalIndex index, Label label) { labels[index] = label; });
+    for (const Chunk& chunk : shard_.chunks)
+      partition_.add_keys(
+          chunk, [&](std::size_t index) { return hash_.hash_value(labels[index]); }, hash_, keys);
   }
 
   /// Collective. `get_term(index)` returns the value that a state adds to its fingerprint.
-  RoundKeys sweep_rows(auto get_term) {
-    const FingerprintCoefficients& coefficients = splitter_.coefficients;
-    std::array<StateFingerprint, StateFingerprint::kMaxBatchSize> touched;
+  void sweep_rows(KeyPages& keys, auto get_term) {
     const Bitmap is_affected = graph_.find_affected_chunks<StateId>(states_.child_indexes);
     for (const Chunk& chunk : shard_.chunks) {
       shard_.report_step({"sweep", chunk.first_index, shard_.local_state_count});
@@ -133,32 +132,24 @@ class SweepRounds {
       const std::span flags(&states_.flags[chunk.first_index], chunk.state_count);
       if (std::ranges::all_of(flags, [](std::uint8_t flag_set) { return (flag_set & kIsAlone) != 0; }))
         continue;
-      const std::span<const Uint128> sums = graph_.sum_rows<Uint128, StateId>(
-          chunk, coefficients.get_symbol_coefficients(), states_.child_indexes);
-      for (std::size_t first = 0; first < flags.size(); first += touched.size()) {
-        StateFingerprint* end = touched.data();
-        for (std::size_t row = first; row < std::min(first + touched.size(), flags.size()); ++row) {
-          const std::size_t index = chunk.first_index + row;
-          const Uint128 sum = sums[row] + coefficients.hash_value(get_term(index));
-          *end = StateFingerprint::truncate_sum(sum, index);
-          end += static_cast<std::size_t>(sum != 0) & static_cast<std::size_t>((flags[row] & kIsAlone) == 0);
-        }
-        splitter_.collector.add_states({touched.data(), end}, partition_.make_member_reader());
-      }
+      const std::span<const std::uint64_t> sums = graph_.sum_rows<std::uint64_t, StateId>(
+          chunk, hash_.get_symbol_coefficients(), states_.child_indexes);
+      const auto get_sum = [&](std::size_t index) {
+        return sums[index - chunk.first_index] + hash_.hash_value(get_term(index));
+      };
+      partition_.add_keys(chunk, get_sum, hash_, keys);
     }
-    return splitter_.collector.take_keys();
   }
 
   /// Collective. Returns the number of local states with a new block.
-  LocalCount split_blocks(RoundKeys keys) {
+  LocalCount split_blocks(KeyPages& keys) {
+    keys.finish_keys();
     shard_.report_step({"splitting blocks"});
     Piggyback piggyback = rounds_.log.prepare_piggyback();
-    BlockSplit split(splitter_.scope, std::move(keys), choose_split_plan(shard_, context_.options, totals_),
-                     rounds_.get_next_block(), std::move(member_counts_), piggyback);
+    totals_ = split_sweep_keys(shard_, context_.options, keys, partition_.get_block_table(), store_,
+                               rounds_.get_next_block(), piggyback);
     rounds_.log.receive_piggyback(std::move(piggyback));
-    totals_ = split.get_totals();
-    member_counts_ = split.take_member_counts();
-    return partition_.apply_split(split, rounds_.log);
+    return partition_.apply_split(keys, rounds_.log);
   }
 
   /// Collective.
@@ -204,13 +195,13 @@ class SweepRounds {
   Regions& regions_;
   SweepPartition& partition_;
   SweepStates& states_;
-  Splitter splitter_;
+  SweepHash hash_{context_.options, shard_.shape};
+  SpillStore store_{shard_.memory};
   bool has_rules_ = context_.options.jump_mode != JumpMode::kOff;
   RuleSchedule schedule_{context_.checkpoint, shard_.shape.state_count};
-  std::optional<ClosureStep> closure_;      ///< Of the next round, if its sources have left with the changes.
-  std::uint64_t path_value_count_ = 0;      ///< Of this rank, in the current round.
-  RoundTotals totals_;                      ///< Of the last round.
-  Outbox<BlockMemberCount> member_counts_;  ///< Of the last round's new blocks.
+  std::optional<ClosureStep> closure_;  ///< Of the next round, if its sources have left with the changes.
+  std::uint64_t path_value_count_ = 0;  ///< Of this rank, in the current round.
+  SweepTotals totals_;                  ///< Of the last round.
 };
 
 }  // namespace

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "refine/split/block_table.h"
+#include "refine/sweep_split/sweep_key.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+/// The subblocks of one heavy block that one rank has received.
+struct HeavyTally {
+  BlockId block;
+  PackedId subblock_count;
+  PackedId touched_size;
+  PackedId preferred_size;  ///< See is_preferred_subblock.
+  PackedId preferred_state;
+};
+
+/// The owner's answer to a HeavyTally.
+struct HeavyDecision {
+  PackedId
+      earlier_child_count;  ///< The new blocks of this block on other ranks that take lower child indexes.
+  std::uint32_t retains_subblock;  ///< Whether the preferred subblock of the tally keeps the block's number.
+};
+
+/// A subblock in HeavyTallies.
+struct HeavyPosition {
+  std::uint32_t tally;
+  PackedId ordinal;  ///< Among the subblocks of the tally, from 1.
+};
+
+/// The subblocks of a heavy block are on many ranks. Each of them tallies its own for the block's owner.
+class HeavyTallies {
+ public:
+  HeavyPosition add_subblock(const SweepKey& subblock);
+
+  /// Returns the tallies by owner.
+  Outbox<HeavyTally> list_tallies(const BlockLayout& layout, Rank rank_count) const;
+
+  /// Takes the answers to list_tallies. Throws CorruptDataError.
+  void set_decisions(const BlockLayout& layout, const Outbox<HeavyDecision>& decisions);
+
+  /// Returns 0 for a retained subblock. Requires set_decisions.
+  StateId get_child_index(HeavyPosition position) const {
+    const Entry& entry = entries_[position.tally];
+    const bool is_shifted =
+        entry.decision.retains_subblock != 0 && position.ordinal >= entry.preferred_ordinal;
+    if (is_shifted && position.ordinal == entry.preferred_ordinal) return 0;
+    return entry.decision.earlier_child_count + position.ordinal - (is_shifted ? 1 : 0);
+  }
+
+ private:
+  struct Entry {
+    HeavyTally tally;
+    StateId preferred_ordinal;
+    HeavyDecision decision;
+  };
+
+  absl::flat_hash_map<StateId, std::uint32_t> indexes_;  ///< By block, into `entries_`.
+  Buffer<Entry> entries_;
+};
+
+/// What the owner of some heavy blocks has decided.
+struct HeavyOutcome {
+  Outbox<HeavyDecision> decisions;   ///< In the shape of the tallies.
+  Buffer<PackedId> retained_states;  ///< The least members of the subblocks that retain a number, ascending.
+  StateCount renumbered_size = 0;
+};
+
+/// Decides on the `tallies` of all ranks, and updates the sizes in `block_table`.
+HeavyOutcome decide_heavy_blocks(const Outbox<HeavyTally>& tallies, BlockTable& block_table);
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

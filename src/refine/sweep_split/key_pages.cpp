@@ -1,0 +1,207 @@
+#include "refine/sweep_split/key_pages.h"
+
+#include <numeric>
+
+#include "shard/gather.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+/// A slice of this fraction of the keys takes about a byte a state, so smaller ones would save nothing.
+constexpr std::uint64_t kMaxSliceCount = 64;
+// Larger pages combine more keys and have longer sections, but leave the cache.
+constexpr std::size_t kMinPageKeyCount = 1U << 17;
+constexpr std::size_t kMaxPageKeyCount = 1U << 19;
+constexpr std::size_t kPageKeysPerMessage = 320;
+/// If combining removes under this fraction of the keys of a page, the next pages omit it.
+constexpr std::size_t kMinCombinedDivisor = 16;
+constexpr std::uint32_t kUncombinedPageCount = 3;
+/// So many consecutive blocks go the same way, because their keys compress well together.
+constexpr unsigned kHeavyRunBits = 4;
+constexpr unsigned kLightRunBits = 6;
+
+std::uint32_t choose_slice_count(const Shard& shard, const RefineOptions& options) {
+  const std::uint64_t max_state_count = std::uint64_t{shard.placement.get_max_owned_count()}
+                                        << shard.chunk_bits;
+  return narrow_cast(std::min(max_state_count / (options.batch_record_count + 1) + 1, kMaxSliceCount));
+}
+
+}  // namespace
+
+KeyPages::KeyPages(const Shard& shard, const RefineOptions& options, const BlockLayout& layout,
+                   SpillStore& store)
+    : shard_(shard),
+      layout_(layout),
+      store_(store),
+      slice_count_(choose_slice_count(shard, options)),
+      max_page_key_count_(
+          std::min<std::size_t>(std::clamp(kPageKeysPerMessage * slice_count_ * shard.rank_count,
+                                           kMinPageKeyCount, kMaxPageKeyCount),
+                                options.batch_record_count)),
+      max_page_state_count_(options.batch_record_count) {}
+
+void KeyPages::add_states(std::span<const SweepKey> keys, const std::uint32_t* indexes) {
+  if (table_.get_keys().size() + keys.size() > max_page_key_count_ ||
+      states_.size() + keys.size() > max_page_state_count_)
+    close_page();
+  std::array<std::uint32_t, KeyTable::kMaxBatchSize> key_indexes;
+  if (uncombined_page_count_ == 0) {
+    table_.add_keys(keys, key_indexes.data());
+  } else {
+    table_.append_keys(keys, key_indexes.data());
+  }
+  states_.resize(states_.size() + keys.size());
+  KeyedState* states = states_.end() - keys.size();
+  for (std::size_t item = 0; item < keys.size(); ++item)
+    states[item] = std::bit_cast<KeyedState>(pack_pair(key_indexes[item], indexes[item]));
+}
+
+void KeyPages::finish_keys() {
+  close_page();
+  table_ = {};
+  states_ = {};
+  key_positions_ = {};
+  sorted_keys_ = {};
+}
+
+void KeyPages::for_each_section(const Page& page, std::uint32_t slice, Rank receiver, auto visit) const {
+  for (const std::uint32_t stream : {get_stream(slice, receiver), get_stream(slice, receiver) + 1}) {
+    const std::size_t end = page.key_offsets[stream + 1];
+    for (std::size_t first = page.key_offsets[stream]; first < end; first += kMaxSectionKeyCount)
+      visit(first, std::min(kMaxSectionKeyCount, end - first));
+  }
+}
+
+void KeyPages::close_page() {
+  if (states_.empty()) return;
+  const std::size_t key_count = table_.get_keys().size();
+  key_count_ += key_count;
+  touched_count_ += states_.size();
+  if (uncombined_page_count_ != 0) {
+    --uncombined_page_count_;
+  } else if (states_.size() - key_count < key_count / kMinCombinedDivisor) {
+    uncombined_page_count_ = kUncombinedPageCount;
+  }
+
+  Page& page = pages_.emplace_back();
+  sort_by_stream(page);
+  for (std::uint32_t slice = 0; slice < slice_count_; ++slice)
+    page.slices.push_back(encode_slice(page, slice));
+  Buffer<KeyedState> states(states_.size());
+  const std::uint32_t* positions = key_positions_.data();
+  std::uint32_t seen_count = 0;
+  std::ranges::transform(states_, states.begin(), [&](KeyedState state) {
+    const auto is_first = static_cast<std::uint32_t>(state.key_index == seen_count);
+    seen_count += is_first;
+    return std::bit_cast<KeyedState>(
+        pack_pair(positions[state.key_index] | (1 - is_first) << 31, state.index));
+  });
+  page.states = store_.store_values(std::move(states));
+  states_.clear();
+  table_.clear_keys();
+}
+
+/// A counting sort, so the states of each stream still ascend. Also replaces the light blocks by their slots.
+void KeyPages::sort_by_stream(Page& page) {
+  const std::span<SweepKey> keys = table_.get_keys();
+  key_positions_.resize(keys.size());
+  sorted_keys_.resize(keys.size());
+  const auto [positions, sorted_keys] = std::pair(key_positions_.data(), sorted_keys_.data());
+  const RankShares& shares = shard_.placement.get_shares();
+  const auto select_slice = [slice_count = std::uint64_t{slice_count_}](std::uint32_t hash) {
+    return narrow_cast(hash * slice_count >> 32);
+  };
+  page.key_offsets.assign(get_stream(slice_count_, 0) + 1, 0);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    SweepKey& key = keys[index];
+    if (key.is_heavy()) {
+      const std::uint64_t hash = mix_bits(key.fingerprint + (key.block >> kHeavyRunBits));
+      positions[index] = get_stream(select_slice(get_low(hash)), shares.find_owner(get_high(hash), 32)) + 1;
+    } else {
+      const StateLocation owner = layout_.locate_block(BlockId(key.block));
+      key.block = owner.index;
+      positions[index] = get_stream(select_slice(hash_to_slot(owner.index >> kLightRunBits, 32)), owner.rank);
+    }
+    ++page.key_offsets[positions[index]];
+  }
+  std::exclusive_scan(page.key_offsets.begin(), page.key_offsets.end(), page.key_offsets.begin(), 0U);
+  Buffer<std::uint32_t> cursors = page.key_offsets;
+  for (std::uint32_t index = 0; index < keys.size(); ++index)
+    sorted_keys[positions[index] = cursors[positions[index]]++] = index;
+}
+
+KeyPages::PageSlice KeyPages::encode_slice(const Page& page, std::uint32_t slice) {
+  constexpr std::size_t kEncodedKeyBytes = 12;
+  const SweepKey* keys = table_.get_keys().data();
+  const std::span<const std::uint32_t> sorted_keys = sorted_keys_;
+  Bytes sections;
+  sections.reserve((page.key_offsets[get_stream(slice + 1, 0)] - page.key_offsets[get_stream(slice, 0)] +
+                    std::size_t{shard_.rank_count}) *
+                   (shard_.profile.shares_memory ? sizeof(SweepKey) + 1 : kEncodedKeyBytes));
+  PageSlice result{.byte_offsets = {0}};
+  for (Rank receiver = 0; receiver < shard_.rank_count; ++receiver) {
+    for_each_section(page, slice, receiver, [&](std::size_t first, std::size_t count) {
+      section_.resize(count);
+      SweepKey* output = section_.data();
+      for (std::size_t position = first; position < first + count; ++position) {
+        __builtin_prefetch(
+            &keys[sorted_keys[std::min(position + kPrefetchDistance, sorted_keys.size() - 1)]]);
+        *output++ = keys[sorted_keys[position]];
+      }
+      codec_.append_keys(sections, receiver, section_);
+    });
+    result.byte_offsets.push_back(narrow_cast(sections.size()));
+  }
+  if (!shard_.profile.shares_memory) sections.shrink_to_fit();
+  result.sections = store_.store_values(std::move(sections));
+  return result;
+}
+
+std::vector<Bytes> KeyPages::take_messages(SliceRange slices) {
+  std::vector<Bytes> messages(shard_.rank_count);
+  for (Rank receiver = 0; receiver < shard_.rank_count; ++receiver) {
+    std::size_t size = 0;
+    for (const Page& page : pages_) {
+      for (std::uint32_t slice = slices.first; slice < slices.end; ++slice)
+        size += page.slices[slice].byte_offsets[receiver + 1] - page.slices[slice].byte_offsets[receiver];
+    }
+    messages[receiver].reserve(size);
+  }
+  for (Page& page : pages_) {
+    for (std::uint32_t slice = slices.first; slice < slices.end; ++slice) {
+      const Bytes sections = page.slices[slice].sections.take_values();
+      const Buffer<std::uint32_t> offsets = std::move(page.slices[slice].byte_offsets);
+      for (Rank receiver = 0; receiver < shard_.rank_count; ++receiver)
+        messages[receiver].append(
+            {sections.data() + offsets[receiver], sections.data() + offsets[receiver + 1]});
+    }
+  }
+  return messages;
+}
+
+void KeyPages::read_replies(SliceRange slices, std::span<ByteReader> replies) {
+  for (Page& page : pages_) {
+    for (std::uint32_t slice = slices.first; slice < slices.end; ++slice) {
+      const std::uint32_t first_key = page.key_offsets[get_stream(slice, 0)];
+      Buffer<SweepAssignment> assignments(page.key_offsets[get_stream(slice + 1, 0)] - first_key);
+      for (Rank receiver = 0; receiver < shard_.rank_count; ++receiver) {
+        for_each_section(page, slice, receiver, [&](std::size_t first, std::size_t count) {
+          codec_.read_assignments(replies[receiver], receiver, {&assignments[first - first_key], count});
+        });
+      }
+      page.slices[slice].assignments = store_.store_values(std::move(assignments));
+    }
+  }
+}
+
+void KeyPages::apply_assignments(PageVisitor visit) {
+  for (Page& page : pages_) {
+    Buffer<SweepAssignment> assignments = page.slices[0].assignments.take_values();
+    assignments.reserve(page.key_offsets.back());
+    for (PageSlice& slice : std::span(page.slices).subspan(1))
+      assignments.append(slice.assignments.take_values());
+    visit(page.states.take_values(), assignments);
+  }
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,0 +1,101 @@
+// The sender's side of the split.
+//
+// A light key goes to the owner of its block, and a heavy one to a rank that its block and fingerprint
+// select. If a rank has more states than one exchange may carry keys, the keys are also divided into
+// *slices*, so that equal keys, and all keys of a light block, share one.
+#pragma once
+
+#include "refine/block_layout.h"
+#include "refine/options.h"
+#include "refine/split/spill_store.h"
+#include "refine/sweep_split/key_table.h"
+#include "refine/sweep_split/section_codec.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+/// A state with a nonzero fingerprint.
+struct KeyedState {
+  std::uint32_t index;  ///< A LocalIndex.
+  std::uint32_t key_index : 31;
+  std::uint32_t is_duplicate : 1;  ///< Whether a lower state has the same key.
+};
+
+/// The slices from `first` up to, but not including, `end`.
+struct SliceRange {
+  std::uint32_t first;
+  std::uint32_t end;
+};
+
+/// The keys of one rank in one round. They are combined and encoded in *pages* that fit the cache. What a
+/// page keeps until the assignments arrive can spill.
+class KeyPages {
+ public:
+  /// Receives the touched states of a page, in ascending order, and the assignments of their keys.
+  using PageVisitor = absl::FunctionRef<void(std::span<const KeyedState>, std::span<const SweepAssignment>)>;
+
+  /// The arguments outlive this object.
+  KeyPages(const Shard& shard, const RefineOptions& options, const BlockLayout& layout, SpillStore& store);
+
+  /// Adds a key for each of at most KeyTable::kMaxBatchSize states. Their `indexes` ascend over all calls.
+  void add_states(std::span<const SweepKey> keys, const std::uint32_t* indexes);
+
+  /// Follows the last add_states.
+  void finish_keys();
+
+  /// Equal on all ranks.
+  std::uint32_t get_slice_count() const { return slice_count_; }
+  LocalCount get_key_count() const { return key_count_; }
+  LocalCount get_touched_count() const { return touched_count_; }
+
+  /// Returns the sections of the keys in `slices`, by receiver.
+  std::vector<Bytes> take_messages(SliceRange slices);
+
+  /// Reads a section of assignments for each section of take_messages. Throws CorruptDataError.
+  void read_replies(SliceRange slices, std::span<ByteReader> replies);
+
+  /// Calls `visit` with each page, and frees it. Requires the replies to all slices.
+  void apply_assignments(PageVisitor visit);
+
+ private:
+  struct PageSlice {
+    StoredBuffer<std::byte> sections;
+    Buffer<std::uint32_t> byte_offsets;  ///< In `sections`: by receiver, and then the size.
+    StoredBuffer<SweepAssignment> assignments;
+  };
+
+  /// Its keys are ordered by their *stream*: slice, receiver, and whether they are heavy.
+  struct Page {
+    Buffer<std::uint32_t> key_offsets;  ///< By stream, and then the key count.
+    std::vector<PageSlice> slices;
+    StoredBuffer<KeyedState> states;
+  };
+
+  std::uint32_t get_stream(std::uint32_t slice, Rank receiver) const {
+    return 2 * (slice * shard_.rank_count + receiver);
+  }
+  /// Calls `visit(first_key, key_count)` for the sections of `page` in `slice` that go to `receiver`.
+  void for_each_section(const Page& page, std::uint32_t slice, Rank receiver, auto visit) const;
+  void close_page();
+  void sort_by_stream(Page& page);
+  PageSlice encode_slice(const Page& page, std::uint32_t slice);
+
+  const Shard& shard_;
+  const BlockLayout& layout_;
+  SpillStore& store_;
+  SectionCodec codec_{shard_};
+  std::uint32_t slice_count_;
+  std::size_t max_page_key_count_;
+  std::size_t max_page_state_count_;
+  std::vector<Page> pages_;
+  LocalCount key_count_ = 0;
+  LocalCount touched_count_ = 0;
+  std::uint32_t uncombined_page_count_ = 0;  ///< This many pages, from the open one on, skip the table.
+  // Of the open page.
+  KeyTable table_;
+  Buffer<KeyedState> states_;
+  Buffer<std::uint32_t> key_positions_;  ///< By key: its index in the order of the streams.
+  Buffer<std::uint32_t> sorted_keys_;    ///< The inverse of `key_positions_`.
+  Buffer<SweepKey> section_;
+};
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,0 +1,218 @@
+#include "refine/sweep_split/sweep_split.h"
+
+#include "refine/sweep_split/block_numbers.h"
+#include "shard/gather.h"
+
+namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace {
+
+/// What a rank keeps of the keys that it received in one exchange.
+struct ReceivedBatch {
+  SliceRange slices;
+  Outbox<std::uint32_t> section_sizes;  ///< By source.
+  StoredBuffer<std::uint32_t> key_subblocks;
+  StoredBuffer<SweepSubblock> subblocks;
+  StoredBuffer<HeavySubblock> heavy_subblocks;
+};
+
+struct NumberedSubblock {
+  SweepAssignment assignment;
+  Rank source;  ///< Of the least member, until its key is answered.
+};
+
+/// The messages of an exchange, and a reader for each.
+struct Inbox {
+  Delivery<std::byte> delivery;
+  std::vector<ByteReader> readers{delivery.messages.begin(), delivery.messages.end()};
+};
+
+class SweepSplit {
+ public:
+  SweepSplit(const Shard& shard, const RefineOptions& options, KeyPages& keys, BlockTable& block_table,
+             SpillStore& store)
+      : shard_(shard), options_(options), keys_(keys), block_table_(block_table), store_(store) {}
+
+  SweepTotals run_split(BlockId next_block, Piggyback& piggyback) {
+    const std::uint32_t batch_count = choose_batch_count();
+    for (std::uint32_t batch = 0; batch < batch_count; ++batch) {
+      receive_keys({keys_.get_slice_count() * batch / batch_count,
+                    keys_.get_slice_count() * (batch + 1) / batch_count});
+    }
+    number_subblocks(next_block);
+    for (ReceivedBatch& batch : batches_) {
+      Piggyback empty_piggyback{.messages = std::vector<Bytes>(shard_.rank_count)};
+      answer_keys(batch, &batch == &batches_.back() ? piggyback : empty_piggyback);
+    }
+    return totals_;
+  }
+
+ private:
+  /// Collective.
+  std::uint32_t choose_batch_count() const {
+    if (keys_.get_slice_count() == 1) return 1;
+    const std::uint64_t max_key_count =
+        std::ranges::max(exchange_summaries(shard_.communicator, {keys_.get_key_count()}))[0];
+    return narrow_cast(std::min<std::uint64_t>(max_key_count / (options_.batch_record_count + 1) + 1,
+                                               keys_.get_slice_count()));
+  }
+
+  /// Collective. Omits the messages that have only the one byte of each of `empty_section_count` sections.
+  Inbox exchange_sections(std::vector<Bytes> messages, std::size_t empty_section_count,
+                          const Summary& summary) const {
+    for (Bytes& message : messages) {
+      if (message.size() == empty_section_count) message = {};
+    }
+    return {shard_.communicator.exchange_bytes(std::move(messages), 0, {.summary = summary})};
+  }
+
+  /// Collective.
+  void receive_keys(SliceRange slices) {
+    Inbox inbox = exchange_sections(keys_.take_messages(slices), 0, {keys_.get_touched_count()});
+    totals_.touched_count = to_id(sum_summaries(inbox.delivery.summaries, 0));
+    SubblockFinder finder(block_table_.get_sizes());
+    Outbox<std::uint32_t> section_sizes(shard_.rank_count);
+    for (Rank source = 0; source < shard_.rank_count; ++source) {
+      while (!inbox.readers[source].get_remaining().empty()) {
+        const std::span<SweepKey> keys = codec_.read_keys(inbox.readers[source], source);
+        section_sizes[source].push_back(narrow_cast(keys.size()));
+        finder.add_keys(keys);
+      }
+      inbox.delivery.messages[source] = {};
+    }
+    FoundSubblocks found = std::move(finder).find_subblocks(heavy_tallies_);
+    light_renumbered_size_ += found.renumbered_size;
+    numbers_.add_candidates(found.subblocks);
+    batches_.push_back({slices, std::move(section_sizes), store_.store_values(std::move(found.key_subblocks)),
+                        store_.store_values(std::move(found.subblocks)),
+                        store_.store_values(std::move(found.heavy_subblocks))});
+  }
+
+  template <typename Record>
+  std::vector<Bytes> encode_sections(const Outbox<Record>& outbox) const {
+    std::vector<Bytes> messages(shard_.rank_count);
+    for (Rank rank = 0; rank < shard_.rank_count; ++rank)
+      codec_.append_records<Record>(messages[rank], rank, outbox[rank]);
+    return messages;
+  }
+
+  template <typename Record>
+  Outbox<Record> read_sections(Inbox& inbox) const {
+    Outbox<Record> records(shard_.rank_count);
+    for (Rank rank = 0; rank < shard_.rank_count; ++rank)
+      codec_.read_records(inbox.readers[rank], rank, records[rank]);
+    return records;
+  }
+
+  /// Collective.
+  void number_subblocks(BlockId next_block) {
+    const BlockLayout& layout = block_table_.get_layout();
+    std::vector<Bytes> messages = encode_sections(heavy_tallies_.list_tallies(layout, shard_.rank_count));
+    numbers_.append_requests(messages);
+    Inbox requests = exchange_sections(std::move(messages), 1, {});
+    const HeavyOutcome outcome = decide_heavy_blocks(read_sections<HeavyTally>(requests), block_table_);
+    messages = encode_sections(outcome.decisions);
+    numbers_.answer_requests(requests.readers, outcome.retained_states, messages);
+    requests = {};
+    Inbox replies =
+        exchange_sections(std::move(messages), 4, {light_renumbered_size_ + outcome.renumbered_size});
+    heavy_tallies_.set_decisions(layout, read_sections<HeavyDecision>(replies));
+    totals_.new_block_count = numbers_.read_replies(replies.readers, next_block);
+    totals_.renumbered_size = to_id(sum_summaries(replies.delivery.summaries, 0));
+  }
+
+  /// Also lists the sizes of the new blocks that can split.
+  Buffer<NumberedSubblock> assign_subblocks(ReceivedBatch& batch, Outbox<BlockMemberCount>& member_counts) {
+    const Buffer<SweepSubblock> subblocks = batch.subblocks.take_values();
+    const Buffer<HeavySubblock> heavy_subblocks = batch.heavy_subblocks.take_values();
+    const HeavySubblock* next_heavy = heavy_subblocks.begin();
+    Buffer<NumberedSubblock> numbered(subblocks.size());
+    for (std::uint32_t index = 0; index < subblocks.size(); ++index) {
+      const SweepSubblock& subblock = subblocks[index];
+      SizeClass size_class = subblock.weighted_size == 1 ? SizeClass::kSingleton : SizeClass::kLight;
+      BlockId block = kRootBlock;
+      StateId child_index = subblock.child_index;
+      if (child_index != 0) {
+        block = numbers_.take_block(subblock);
+        if (next_heavy != heavy_subblocks.end() && next_heavy->index == index)
+          child_index = heavy_tallies_.get_child_index(next_heavy++->position);
+      }
+      if (child_index != 0) {
+        size_class = classify_new_block(subblock.weighted_size, options_.heavy_block_size);
+        if (can_split(size_class))
+          block_table_.announce_members(block, 0, subblock.weighted_size, member_counts);
+      }
+      numbered[index] = {{StateId{block}, child_index, child_index != 0 ? subblock.radius : Radius{0},
+                          static_cast<std::uint8_t>(size_class), 0},
+                         subblock.source};
+    }
+    return numbered;
+  }
+
+  /// A source's keys arrive in the order of their states, so its first key of a subblock has its least
+  /// member.
+  void append_assignments(ReceivedBatch& batch, std::span<NumberedSubblock> subblocks,
+                          std::span<Bytes> messages) {
+    const Buffer<std::uint32_t> key_subblocks = batch.key_subblocks.take_values();
+    std::size_t key = 0;
+    Buffer<SweepAssignment> section;
+    for (Rank source = 0; source < shard_.rank_count; ++source) {
+      for (const std::uint32_t key_count : batch.section_sizes[source]) {
+        section.resize(key_count);
+        for (SweepAssignment& assignment : section) {
+          __builtin_prefetch(
+              &subblocks[key_subblocks[std::min(key + kPrefetchDistance, key_subblocks.size() - 1)]]);
+          NumberedSubblock& subblock = subblocks[key_subblocks[key++]];
+          const bool is_duplicate = subblock.source != source;
+          assignment = subblock.assignment;
+          assignment.is_duplicate = static_cast<std::uint8_t>(is_duplicate);
+          subblock.source = select_value(is_duplicate, subblock.source, kNoRank);
+        }
+        codec_.append_assignments(messages[source], source, section);
+      }
+    }
+  }
+
+  /// Collective.
+  void answer_keys(ReceivedBatch& batch, Piggyback& piggyback) {
+    Outbox<BlockMemberCount> member_counts(shard_.rank_count);
+    Buffer<NumberedSubblock> subblocks = assign_subblocks(batch, member_counts);
+    std::vector<Bytes> messages = encode_sections(std::exchange(member_counts, {}));
+    for (Rank rank = 0; rank < shard_.rank_count; ++rank)
+      append_sized_bytes(messages[rank], std::exchange(piggyback.messages[rank], {}));
+    append_assignments(batch, subblocks, messages);
+    subblocks = {};
+
+    Inbox inbox = exchange_sections(std::move(messages), 2, {piggyback.flags});
+    for (const Buffer<BlockMemberCount>& message : read_sections<BlockMemberCount>(inbox))
+      block_table_.add_blocks(message);
+    piggyback.is_delivered = true;
+    for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
+      piggyback.flags |= get_low_bits(inbox.delivery.summaries[rank][0]);
+      if (!inbox.readers[rank].get_remaining().empty())
+        piggyback.messages[rank] = Bytes(read_sized_bytes(inbox.readers[rank]));
+    }
+    keys_.read_replies(batch.slices, inbox.readers);
+  }
+
+  const Shard& shard_;
+  const RefineOptions& options_;
+  KeyPages& keys_;
+  BlockTable& block_table_;
+  SpillStore& store_;
+  SectionCodec codec_{shard_};
+  HeavyTallies heavy_tallies_;
+  BlockNumbers numbers_{shard_, codec_};
+  std::vector<ReceivedBatch> batches_;
+  StateCount light_renumbered_size_ = 0;
+  SweepTotals totals_;
+};
+
+}  // namespace
+
+SweepTotals split_sweep_keys(const Shard& shard, const RefineOptions& options, KeyPages& keys,
+                             BlockTable& block_table, SpillStore& store, BlockId next_block,
+                             Piggyback& piggyback) {
+  return SweepSplit(shard, options, keys, block_table, store).run_split(next_block, piggyback);
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
