@@ -10,6 +10,7 @@ from failure_evidence import EvidenceCollector
 
 CORE_SLOTS = pytest.StashKey[CoreSlots]()
 EVIDENCE = pytest.StashKey[EvidenceCollector]()
+HAS_FAILED = pytest.StashKey[bool]()
 SHARED_FIXTURES = {"dfamin", "cluster"}
 PRIVATE_CLUSTER_NAMES = {"start_cluster", "start_small_cluster", "LocalCluster", "MachineCluster"}
 
@@ -61,12 +62,17 @@ def pytest_runtest_protocol(item):
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
-    """A test that lacks root or a released program is skipped, except in CI, where it fails."""
+    """A test that lacks root or a released program is skipped, except in CI, where it fails. Only a test that
+    fails keeps its files, since those of all tests take 20 GB."""
     report = (yield).get_result()
     if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome = "failed"
         report.longrepr = f"CI must run every test. {report.longrepr[2]}"
+    elif report.when == "teardown" and report.passed:
+        if "tmp_path" in getattr(item, "funcargs", {}) and HAS_FAILED not in item.stash:
+            shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)
     elif report.failed:
+        item.stash[HAS_FAILED] = True
         evidence = item.stash[EVIDENCE]
         report.sections.append(("machine", evidence.describe_machine()))
         log_ends = evidence.read_log_ends(item.config._tmp_path_factory.getbasetemp())

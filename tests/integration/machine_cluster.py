@@ -114,10 +114,14 @@ class MachineCluster(LocalCluster):
             if self.node_binary == BINARY and directory.exists():
                 wait_until((directory / "records-seal.json").exists)
 
-    def grow_to(self, node_count: int) -> None:
+    def add_nodes(self, node_count: int) -> None:
+        """Adds nodes until there are `node_count`, and starts none."""
         for node_id in range(self.node_count, node_count):
             self.run_operator("add", self.get_host(node_id), *self.options)
         self.node_count = node_count
+
+    def grow_to(self, node_count: int) -> None:
+        self.add_nodes(node_count)
         self.start_all()
 
     def simulate_reboot(self, node_id: int) -> None:

@@ -3,7 +3,7 @@
 import os
 import shutil
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -21,10 +21,13 @@ def set_node_option(cluster: MachineCluster, key: str, value: int) -> None:
 
 
 @contextmanager
-def mount_small_disks(cluster: MachineCluster, usable_bytes: int) -> Iterator[list[Path]]:
-    """Yields each node's directory of fragments, which links into the mount namespace of another process."""
+def mount_small_disks(cluster: MachineCluster, usable_bytes: int,
+                      node_ids: Sequence[int] = ()) -> Iterator[list[Path]]:
+    """Yields each node's directory of fragments, which links into the mount namespace of another process.
+    `node_ids` defaults to all nodes; they must not have started."""
     set_node_option(cluster, "disk_reserve_mib", RESERVE_MIB)
-    mount_points = [cluster.root / f"disk-{node_id}" for node_id in range(cluster.node_count)]
+    node_ids = node_ids or range(cluster.node_count)
+    mount_points = [cluster.root / f"disk-{node_id}" for node_id in node_ids]
     for mount_point in mount_points:
         mount_point.mkdir()
     with subprocess.Popen(["unshare", "--map-root-user", "--mount", "sh", "-c", MOUNT_SCRIPT,
@@ -32,7 +35,7 @@ def mount_small_disks(cluster: MachineCluster, usable_bytes: int) -> Iterator[li
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as owner:
         assert owner.stdout and owner.stdout.readline(), "cannot mount a tmpfs in a user namespace"
         disks = []
-        for node_id, mount_point in enumerate(mount_points):
+        for node_id, mount_point in zip(node_ids, mount_points):
             machine = cluster.get_machine(node_id)
             shutil.copytree(cluster.directory / f"node-{node_id}", machine)
             (machine / "data").mkdir(exist_ok=True)

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import time
+from contextlib import ExitStack
 
 import pytest
 from local_cluster import wait_until
@@ -98,14 +99,17 @@ def fill_half(disk):
 
 
 def test_long_outage_of_a_zone_on_half_full_disks(tmp_path):
-    """The nodes 6 to 8 join later, so they have no slot in the first stripe, and substitute for the zone."""
+    """The nodes 6 to 8 join later, so two have no slot in the first stripe, and substitute for the zone.
+    A substitute keeps a quarter of its disk free, so theirs cannot be the disk of this machine."""
     zone, cluster = [0, 3], create_cluster(tmp_path, 6)
     kept_input, kept_digest = generate_input(cluster, "kept", "random", "--states", 300_000, "--symbols", 32)
     small_input, digest = generate_input(cluster, "small", "random", "--states", 50_000, "--symbols", 8)
-    with mount_small_disks(cluster, 240 << 20) as disks, cluster:
+    with mount_small_disks(cluster, 240 << 20) as disks, ExitStack() as mounts, cluster:
         cluster.start_all()
         cluster.run("submit", "kept", kept_input, "--wait")
-        cluster.grow_to(9)
+        cluster.add_nodes(9)
+        disks += mounts.enter_context(mount_small_disks(cluster, 240 << 20, range(6, 9)))
+        cluster.start_all()
         time.sleep(REPLACEMENT_INTERVAL_SECONDS)  # From now on, an outage retires none of the nine.
         job_id = cluster.run_json("status", "kept")["job_id"]
         wait_until(lambda: not any(pack for disk in disks for pack in disk.glob(f"{job_id}-[!2]-*.pack")))

@@ -53,12 +53,8 @@ class SubstituteTest : public testing::Test {
     stored.expect_readable(*cluster.open_store(*survivors.begin()));
   }
 
-  StorageCluster cluster{5,
-                         {.reserved_disk_bytes = 0,
-                          .replacement_delay = 100ms,
-                          .min_free_disk_share = 0,
-                          .repair_interval = 300ms},
-                         1};
+  StorageCluster cluster{
+      5, {.reserved_disk_bytes = 0, .replacement_delay = 100ms, .repair_interval = 300ms}, 1};
   StoredSegments stored;
   std::uint64_t slot_bytes = 0;
 };

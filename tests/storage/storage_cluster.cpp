@@ -69,6 +69,7 @@ void corrupt_byte(const std::filesystem::path& path, std::uint64_t offset) {
 
 StorageCluster::StorageCluster(unsigned node_count, StorageOptions options, unsigned max_added_count)
     : options(std::move(options)), network_(node_count + max_added_count) {
+  this->options.min_free_disk_share = 0;
   for (NodeId node = 0; node < node_count; ++node) create_node();
   for (NodeId node = 0; node < node_count; ++node) start_node(node);
 }

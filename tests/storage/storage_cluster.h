@@ -30,7 +30,8 @@ void corrupt_byte(const std::filesystem::path& path, std::uint64_t offset);
 
 class StorageCluster : private PlacementRegister {
  public:
-  /// Node `i` is in zone `i % 3`. `options.directory` is ignored.
+  /// Node `i` is in zone `i % 3`. `options.directory` is ignored, and `options.min_free_disk_share` starts
+  /// at 0, so that a test does not depend on how full its machine is.
   explicit StorageCluster(unsigned node_count, StorageOptions options = {.reserved_disk_bytes = 0},
                           unsigned max_added_count = 0);
 
