@@ -63,7 +63,8 @@ std::optional<std::string> find_voter_concentration(const ClusterView& view) {
   }
   if (members.size() <= storage::kMaxSmallClusterSize || view.get_healthy_node_ids().size() == members.size())
     return std::nullopt;
-  const storage::LossModel::Loss loss = storage::LossModel(members, {}).find_worst_loss(voter_ids);
+  const storage::LossModel::Loss loss =
+      storage::LossModel(members, {}, storage::StripeLayout::kByLossModel).find_worst_loss(voter_ids);
   if (loss.fragment_count <= (voter_ids.size() - 1) / 2) return std::nullopt;
   return fmt::format(
       "Concentrated voters: {} of the {} are in one zone or adjacent third, whose loss would end the quorum. "

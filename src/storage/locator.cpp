@@ -56,12 +56,13 @@ StripePlan plan_on_stripe(const PlacementLog& placement, const WriteRequest& req
   }
   const unsigned usable_count = std::popcount(locator.preferred_slots);
   unsigned tolerance = stripe.tolerance;
-  if (request.cluster_size > stripe.width && request.cluster_size <= kMaxSmallClusterSize) {
+  if (request.cluster_size > stripe.width &&
+      request.cluster_size <= get_any_minority_limit(placement.get_layout(placement.get_version()))) {
     tolerance = std::min<unsigned>((request.cluster_size - 1) / 2, stripe.width - 1);
   }
 
   const unsigned min_parity_count = compute_parity_count(stripe.width, tolerance);
-  const unsigned parity_count = min_parity_count + count_extra_parity(stripes.size());
+  const unsigned parity_count = count_written_parity(stripe, tolerance, stripes.size());
   StripePlan plan;
   plan.full_data_count =
       std::clamp<std::uint64_t>((request.size + kTargetFragmentSize - 1) / kTargetFragmentSize, 1,
@@ -96,9 +97,9 @@ std::vector<FragmentHolders> locate_fragments(const PlacementLog& placement, con
   if (locator.placement_version > placement.get_version()) return {};
   const Stripe& stripe = placement.get_stripes(locator.placement_version).at(locator.stripe_index);
   const std::vector<unsigned> slots = order_slots(stripe, locator);
-  // Release 0.1.0 wrote fewer copies of a small segment. Repair adds the others.
-  const unsigned fragment_count = std::max<unsigned>(
-      locator.fragment_count, locator.data_count + compute_parity_count(stripe.width, stripe.tolerance));
+  // A write during an outage has less parity, and so has a small segment of release 0.1.0. Repair adds it.
+  const unsigned fragment_count =
+      std::max<unsigned>(locator.fragment_count, locator.data_count + stripe.parity_count);
   std::vector<FragmentHolders> fragments;
   fragments.reserve(slots.size());
   for (std::uint32_t index = 0; index < slots.size(); ++index) {

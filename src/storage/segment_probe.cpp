@@ -212,7 +212,8 @@ class SegmentProbe {
   const ProbeScope scope_;
   const std::shared_ptr<const PlacementView> view_ = node_.tracker.get_view();
   const PlacementLog& placement_ = *view_->placement;
-  const LossModel loss_model_{placement_.get_topology(), placement_.get_roster().suspended_nodes};
+  const LossModel loss_model_{placement_.get_topology(), placement_.get_roster().suspended_nodes,
+                              placement_.get_layout(placement_.get_version())};
 };
 
 }  // namespace

@@ -30,7 +30,10 @@ void evacuate_stripes(std::vector<Stripe>& stripes, const Roster& roster) {
         stripe.absent_holders[slot].push_back(holder);
     }
   }
-  adapt_stripes(stripes, roster.topology, StripeLayout::kByLossModel, roster.suspended_nodes);
+  // Parity for a further minority beside those that are down could take many times the space of the data.
+  adapt_stripes(stripes, roster.topology,
+                roster.suspended_nodes.empty() ? StripeLayout::kByMargin : StripeLayout::kByLossModel,
+                roster.suspended_nodes);
 }
 
 /// Finds running holders for the slots that have none.
@@ -84,7 +87,8 @@ class SubstituteSelector {
     for (const unsigned slot : stripe.avoided_slots)
       margin += roster_.topology.contains(stripe.slots[slot].back()) ? 0 : 1;
     const std::vector<NodeId> holders = list_live_holders(stripe);
-    const unsigned lost_count = LossModel(roster_.topology, {}).find_worst_loss(holders).fragment_count;
+    const unsigned lost_count =
+        LossModel(roster_.topology, {}, StripeLayout::kByMargin).find_worst_loss(holders).fragment_count;
     return std::cmp_less(margin, lost_count) || holders.size() == lost_count;
   }
 
@@ -181,7 +185,8 @@ void reassign_slots(std::vector<Stripe>& stripes, const Roster& roster, std::uin
   SubstituteSelector(stripes, roster, version).fill_vacant_slots();
   // A larger cluster tolerates larger losses. Adapting to that during an outage would add parity for the
   // outage.
-  if (roster.suspended_nodes.empty()) adapt_stripes(stripes, roster.topology, StripeLayout::kByMargin, {});
+  if (roster.suspended_nodes.empty())
+    adapt_stripes(stripes, roster.topology, StripeLayout::kByMargin, {}, /*replaces_absent_holders=*/false);
   for (Stripe& stripe : stripes) {
     const std::vector<NodeId> holders = stripe.list_holders();
     stripe.has_shared_holders = std::set(holders.begin(), holders.end()).size() < holders.size();

@@ -19,6 +19,8 @@ namespace {
 /// journal/adjacent-losses.md.
 constexpr std::size_t kMinStripeCountForExtraParity = 8;
 constexpr unsigned kExtraParityCount = 2;
+/// With kByMargin, a segment's data fragments are at most this share of its stripe, rounded up.
+constexpr unsigned kMaxDataPercent = 45;
 
 using Counts = absl::flat_hash_map<std::uint32_t, unsigned>;
 
@@ -135,22 +137,30 @@ class StripeAdapter {
  public:
   StripeAdapter(const std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout,
                 const Topology& suspended_nodes)
-      : topology_(topology) {
+      : topology_(topology), layout_(layout) {
     for (const Stripe& stripe : stripes) {
       for (const std::vector<NodeId>& holders : stripe.slots) ++total_slot_counts_[holders.back()];
     }
     if (layout != StripeLayout::kByDomain && topology.size() > kMaxSmallClusterSize)
       positions_.emplace(topology);
-    if (layout >= StripeLayout::kByLossModel) loss_model_.emplace(topology, suspended_nodes);
+    if (layout >= StripeLayout::kByLossModel) loss_model_.emplace(topology, suspended_nodes, layout);
   }
 
   /// Prefers parity that is written with a segment to slots that only repair fills.
   void fit_new_stripe(Stripe& stripe) {
-    if (!loss_model_) return;
-    const unsigned max_tolerance =
-        loss_model_->get_member_count() <= kMaxSmallClusterSize ? stripe.width - 1 : (stripe.width - 1) / 2;
-    const unsigned lost_count = loss_model_->find_worst_loss(stripe.list_holders()).fragment_count;
-    stripe.tolerance = std::clamp(lost_count, stripe.tolerance, max_tolerance);
+    const std::vector<NodeId> holders = stripe.list_holders();
+    if (loss_model_) {
+      const unsigned max_tolerance =
+          loss_model_->get_member_count() <= kMaxSmallClusterSize ? stripe.width - 1 : (stripe.width - 1) / 2;
+      const unsigned lost_count = loss_model_->find_worst_immediate_loss(holders).fragment_count;
+      stripe.tolerance = std::clamp(lost_count, stripe.tolerance, max_tolerance);
+    }
+    stripe.parity_count = compute_parity_count(stripe.width, stripe.tolerance);
+    if (loss_model_ && layout_ == StripeLayout::kByMargin) {
+      const unsigned lost_count = loss_model_->find_worst_loss(holders).fragment_count;
+      stripe.parity_count = std::max({stripe.parity_count, stripe.width * (100 - kMaxDataPercent) / 100,
+                                      std::min(lost_count, stripe.width * 2 / 3)});
+    }
     add_parity_slots(stripe);
   }
 
@@ -256,6 +266,7 @@ class StripeAdapter {
   }
 
   const Topology& topology_;
+  const StripeLayout layout_;
   Counts total_slot_counts_;
   std::optional<NodePositions> positions_;  ///< Set if stripes must survive an adjacent third.
   std::optional<LossModel> loss_model_;
@@ -275,13 +286,13 @@ unsigned compute_parity_count(unsigned width, unsigned tolerance) {
   return std::max(tolerance + 1, width / 2);
 }
 
-unsigned count_extra_parity(std::size_t stripe_count) {
-  return stripe_count >= kMinStripeCountForExtraParity ? kExtraParityCount : 0;
+unsigned count_written_parity(const Stripe& stripe, unsigned tolerance, std::size_t stripe_count) {
+  const unsigned extra_count = stripe_count >= kMinStripeCountForExtraParity ? kExtraParityCount : 0;
+  return std::max(stripe.parity_count, compute_parity_count(stripe.width, tolerance) + extra_count);
 }
 
 unsigned count_data_fragments(const Stripe& stripe, std::size_t stripe_count) {
-  const unsigned parity_count =
-      compute_parity_count(stripe.width, stripe.tolerance) + count_extra_parity(stripe_count);
+  const unsigned parity_count = count_written_parity(stripe, stripe.tolerance, stripe_count);
   return std::max(stripe.width, parity_count + 1) - parity_count;
 }
 
@@ -317,11 +328,11 @@ std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
 }
 
 void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout,
-                   const Topology& suspended_nodes) {
+                   const Topology& suspended_nodes, bool replaces_absent_holders) {
   StripeAdapter adapter(stripes, topology, layout, suspended_nodes);
   const auto has_live_holder = [&](const auto& slot) { return topology.contains(slot.back()); };
   for (Stripe& stripe : stripes) {
-    if (layout != StripeLayout::kByMargin || std::ranges::all_of(stripe.slots, has_live_holder))
+    if (replaces_absent_holders || std::ranges::all_of(stripe.slots, has_live_holder))
       adapter.adapt_stripe(stripe);
   }
 }

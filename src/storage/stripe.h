@@ -16,7 +16,7 @@ namespace dfamin::storage {
 inline constexpr unsigned kMaxStripeWidth = 31;
 /// The erasure code has no more fragments.
 inline constexpr unsigned kMaxSlotCount = 256;
-/// Clusters of up to this many nodes tolerate the loss of any minority.
+/// In every layout, clusters of up to this many nodes tolerate the loss of any minority.
 inline constexpr unsigned kMaxSmallClusterSize = 10;
 
 /// Hashes of a node's zone and host names.
@@ -38,9 +38,14 @@ enum class StripeLayout : std::uint8_t {
   kByDomainAndPosition,
   /// Also has as many slots as it takes to survive each loss of the LossModel.
   kByLossModel,
-  /// Likewise, but an outage adds no slots. See slot_reassignment.h.
+  /// Likewise with larger losses, but an outage adds no slots. See slot_reassignment.h.
   kByMargin,
 };
+
+/// Returns the most members of a cluster that tolerates the loss of any minority.
+constexpr unsigned get_any_minority_limit(StripeLayout layout) {
+  return layout == StripeLayout::kByMargin ? kMaxStripeWidth : kMaxSmallClusterSize;
+}
 
 struct Stripe {
   /// For each slot, the nodes that have held it; the last is its current holder. A slot stores at most one
@@ -50,6 +55,8 @@ struct Stripe {
   unsigned width = 0;
   /// An acknowledged segment stays readable without this many of the original holders.
   unsigned tolerance = 0;
+  /// A segment has at least this many parity fragments in the original slots once repair has finished.
+  unsigned parity_count = 0;
   /// Some node holds several slots, because the cluster has shrunk below `width`.
   bool has_shared_holders = false;
   /// Their holders were suspended when the version began, so its writes treat them as unusable.
@@ -63,12 +70,12 @@ struct Stripe {
   bool operator==(const Stripe&) const = default;
 };
 
-/// The parity fragments of a segment: `tolerance` of them for durability, and the remainder so that a write
-/// need not wait for its slowest holders.
+/// The least parity on the usable holders of a write: `tolerance` fragments for durability, and the remainder
+/// so that it need not wait for its slowest holders.
 unsigned compute_parity_count(unsigned width, unsigned tolerance);
 
-/// The parity beyond compute_parity_count in a version with `stripe_count` stripes.
-unsigned count_extra_parity(std::size_t stripe_count);
+/// The parity of a write with `tolerance` while all holders run, in a version with `stripe_count` stripes.
+unsigned count_written_parity(const Stripe& stripe, unsigned tolerance, std::size_t stripe_count);
 /// Of a large segment that is written while all holders run.
 unsigned count_data_fragments(const Stripe& stripe, std::size_t stripe_count);
 
@@ -78,9 +85,9 @@ std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
                                   const Topology& suspended_nodes = {});
 
 /// Adapts `stripes` to a changed, non-empty `topology`, moving few slots. From kByDomainAndPosition on, a
-/// stripe that would not survive the loss of a third of the cluster is spread again. kByMargin leaves
-/// a stripe unchanged while one of its holders is outside `topology`.
+/// stripe that would not survive the loss of a third of the cluster is spread again. Unless
+/// `replaces_absent_holders`, a stripe is unchanged while one of its holders is outside `topology`.
 void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout,
-                   const Topology& suspended_nodes);
+                   const Topology& suspended_nodes, bool replaces_absent_holders = true);
 
 }  // namespace dfamin::storage

@@ -55,6 +55,23 @@ def test_jobs_survive_the_loss_of_an_adjacent_third(start_cluster, small_input, 
     assert {(job["state"], job["data_status"]) for job in cluster.run_json("jobs")} == {("complete", None)}
 
 
+@pytest.mark.compute_bound
+def test_jobs_survive_the_destruction_of_a_scattered_minority(start_cluster, small_input, tmp_path):
+    """The minority has no voter, so that only the stripe is tested."""
+    cluster = start_cluster(19)
+    digest = cluster.run_json("submit", "complete", small_input, "--wait")["digest"]
+    lost_node_ids = [node["id"] for node in sorted(get_cluster_status(cluster)["nodes"],
+                                                   key=lambda node: node["voter"])[:9]]
+    cluster.run("upload", "uploaded", small_input)
+    kill_nodes(cluster, lost_node_ids)
+
+    cluster.run("submit", "uploaded", *cluster.make_digest_option(small_input))
+    cluster.run("submit", "new", small_input, "--workers", 3)
+    for name in ("complete", "uploaded", "new"):
+        cluster.run("wait", name)
+        assert download_digest(cluster, name, tmp_path) == digest
+
+
 def test_lost_jobs_are_named_until_they_are_deleted(start_cluster, small_input, tmp_path):
     cluster = start_cluster(3)
     cluster.run("submit", "finished", small_input, "--wait")

@@ -20,7 +20,14 @@ NodeId draw_node(const std::set<NodeId>& nodes, SimulatedFleet& fleet) {
 }
 
 unsigned count_fatal_tolerated_losses(const SimulatedFleet& fleet, unsigned zone_count) {
-  return std::ranges::count_if(list_tolerated_losses(fleet.list_members(), zone_count),
+  const std::set<NodeId> members = fleet.list_members();
+  if (members.size() <= kMaxStripeWidth) return fleet.count_segments_that_a_minority_destroys();
+  std::vector<std::set<NodeId>> losses = list_tolerated_losses(members, zone_count);
+  const std::vector<NodeId> lines(members.begin(), members.end());
+  const auto minority_size = (std::ssize(lines) - 1) / 2;
+  for (auto first = lines.begin(); lines.end() - first >= minority_size; ++first)
+    losses.emplace_back(first, first + minority_size);
+  return std::ranges::count_if(losses,
                                [&](const auto& nodes) { return fleet.count_unreadable_segments(nodes) > 0; });
 }
 
@@ -89,6 +96,35 @@ TEST_P(ReplacementTest, EveryMachineIsReplacedThreeTimes) {
 
 INSTANTIATE_TEST_SUITE_P(AddedFirstAndRandom, ReplacementTest,
                          testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST(MinorityTest, AcknowledgedWriteSurvivesAnyMinorityOfOneStripeWhileAnotherIsDown) {
+  for (unsigned node_count = 1; node_count <= kMaxStripeWidth; ++node_count) {
+    const SimulatedFleet fleet = create_filled_fleet(node_count);
+    const unsigned minority_size = (node_count - 1) / 2;
+    for (NodeId down_count = 0; down_count <= minority_size; ++down_count) {
+      for (const std::uint64_t size : {100, 30'000, 4 << 20}) {
+        const WritePlan plan = plan_write(
+            fleet.get_placement(),
+            {1, size, Retention::kInput, node_count, [=](NodeId node) { return node >= down_count; }});
+        ASSERT_TRUE(plan.is_feasible()) << down_count << " of " << node_count;
+        ASSERT_GE(plan.quorum, get_locator(plan.segment).data_count + minority_size) << node_count;
+      }
+    }
+  }
+}
+
+TEST(MinorityTest, LargeClusterSurvivesAnyAdjacentMinorityWithoutRepair) {
+  for (const unsigned node_count : {32, 33, 47, 62, 63, 94, 121, 218, 400}) {
+    for (const unsigned zone_count : {1, 3}) {
+      const SimulatedFleet fleet = create_filled_fleet(node_count, zone_count);
+      EXPECT_EQ(count_fatal_tolerated_losses(fleet, zone_count), 0) << node_count;
+      for (const Stripe& stripe : fleet.get_placement().get_stripes(1)) {
+        EXPECT_EQ(stripe.slots.size(), stripe.width) << node_count;
+        EXPECT_LE(stripe.parity_count, stripe.width * 3 / 5) << node_count << " in " << zone_count;
+      }
+    }
+  }
+}
 
 TEST(MarginTest, SimulationLosesDataIfReplacementsOutrunTheRepair) {
   SimulatedFleet fleet = create_filled_fleet(5);

@@ -92,6 +92,17 @@ unsigned SimulatedFleet::count_unreadable_segments(const std::set<NodeId>& lost_
                                [&](const Segment& segment) { return !is_readable(segment, lost_nodes); });
 }
 
+unsigned SimulatedFleet::count_segments_that_a_minority_destroys() const {
+  const std::set<NodeId> members = list_members();
+  return std::ranges::count_if(segments_, [&](const Segment& segment) {
+    std::map<NodeId, unsigned> counts;
+    for (const auto& fragment : segment.fragments) ++counts[fragment.first];
+    std::vector<NodeId> nodes(members.begin(), members.end());
+    std::ranges::sort(nodes, std::greater(), [&](NodeId node) { return counts[node]; });
+    return !is_readable(segment, {nodes.begin(), nodes.begin() + (std::ssize(nodes) - 1) / 2});
+  });
+}
+
 unsigned SimulatedFleet::get_max_fragments_per_node() const {
   unsigned max_count = 0;
   for (const Segment& segment : segments_) {

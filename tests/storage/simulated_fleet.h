@@ -35,6 +35,9 @@ class SimulatedFleet {
   const std::string& get_encoded_placement() const { return encoded_; }
   /// The segments that cannot be read from the running nodes other than `lost_nodes`.
   unsigned count_unreadable_segments(const std::set<NodeId>& lost_nodes = {}) const;
+  /// The segments that would be unreadable without the minority of the members that has most of their
+  /// fragments.
+  unsigned count_segments_that_a_minority_destroys() const;
   /// The most fragments of one coded segment on one node.
   unsigned get_max_fragments_per_node() const;
   std::map<NodeId, std::uint64_t> get_stored_bytes() const;

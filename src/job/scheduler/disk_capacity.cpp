@@ -14,7 +14,7 @@ constexpr std::uint64_t kTypicalSegmentSize = 4 << 20;
 
 /// Returns the mean ratio of the size of a segment's fragments to its own.
 double compute_expansion(std::size_t node_count, std::size_t usable_count) {
-  std::vector<storage::PlacementEvent> joins;
+  std::vector<storage::PlacementEvent> joins = {{.kind = storage::PlacementEvent::Kind::kAdoptMarginRule}};
   for (NodeId node_id = 0; node_id < node_count; ++node_id)
     joins.push_back({.version = 1, .node = node_id, .domains = {.host = node_id}});
   const storage::PlacementLog placement(storage::PlacementLog().encode_extended(joins));
