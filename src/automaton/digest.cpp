@@ -1,14 +1,15 @@
 #include "automaton/digest.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <charconv>
 
 #include "base/errors.h"
 #include "base/serialization.h"
-
-#define XXH_INLINE_ALL
-#include <xxhash.h>
+#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
+#include <xxh_x86dispatch.h>  // Selects the widest vector instructions at run time.
+#endif
 
 namespace dfamin {
 

@@ -64,6 +64,11 @@ class BatchBuilder {
     patch_count_ = 0;
   }
 
+  void finish_batches() {
+    end_batch();
+    processor_.finish_batches();
+  }
+
  private:
   const TaskProcessor& processor_;
   std::vector<PieceTask> tasks_;
@@ -146,7 +151,7 @@ class TaskRunner {
                      count < counts_.quota ? counts_.per_batch : counts_.per_batch_after_quota);
       if (++count == counts_.quota) batch.end_batch();
     }
-    batch.end_batch();
+    batch.finish_batches();
     own_reader_.reset();
     const auto extrapolate_time = [&](Clock::duration time) { return time * (own_count_ + 1) / (count + 1); };
     return {extrapolate_time(Clock::now() - start_time),
@@ -186,7 +191,7 @@ class TaskRunner {
     if (!std::exchange(has_stolen_, true)) shard_.report_theft(victim, tasks->size());
     BatchBuilder batch(processor_);
     for (PieceTask& task : *tasks) batch.add_task(std::move(task), shares_arrays(shard_) ? 1 : tasks->size());
-    batch.end_batch();
+    batch.finish_batches();
     return true;
   }
 

@@ -49,7 +49,7 @@ inline constexpr std::size_t kBatchBytesPerPatch = 48;
 struct TaskProcessor {
   /// Sets `rows` to the piece `index` of a task, whose bytes are `encoded`.
   std::function<void(const PieceTask&, std::size_t index, ByteSpan encoded, PackedRows& rows)> decode_piece;
-  /// Gets ascending tasks whose pieces have `rows`. May free those. Must not call a collective operation.
+  /// Gets ascending tasks whose pieces have `rows`. May move from them. Must not call a collective operation.
   std::function<void(std::span<PieceTask>)> process_batch;
   /// A batch ends with the task that reaches this many patches and rows. If shares_arrays(shard), each has
   /// one task, which stays in the cache.
@@ -58,6 +58,8 @@ struct TaskProcessor {
   void (*prepare_theft)(PieceTask&) = [](PieceTask&) {};
   /// Of a rank's own tasks. Each batch sends a request to every node, and requests the hot targets again.
   std::size_t min_batch_count = 1;
+  /// Completes what `process_batch` has deferred. Called whenever no further batch is at hand.
+  std::function<void()> finish_batches = [] {};
 };
 
 /// Collective: one exchange, at the end. Passes each of the ascending `tasks` of each rank to the `processor`

@@ -16,7 +16,14 @@ namespace {
 constexpr std::size_t kBytesPerPatch = 32;
 
 /// The pieces of a task are those of the input, followed by that of the output, if it has one.
-enum Column : std::uint8_t { kHeaderColumn, kSplitColumn, kStateMapColumn, kDepthColumn, kMemberCountColumn };
+enum Column : std::uint8_t {
+  kHeaderColumn,
+  kSplitColumn,
+  kBirthColumn,
+  kStateMapColumn,
+  kDepthColumn,
+  kMemberCountColumn
+};
 
 struct TaskHeader {
   std::uint32_t parts;
@@ -106,69 +113,110 @@ std::vector<InputPiece> list_input_pieces(std::span<const PieceTask> tasks) {
   return pieces;
 }
 
-/// Computes the digest of `piece`, and passes its rows to `equivalence` unless that is null.
-void read_output_piece(const ChunkChecker& checker, const TaskPiece& piece, EquivalenceCheck* equivalence) {
+void digest_output_piece(const ChunkChecker& checker, const PieceLocation& piece, const RowWalk& walk) {
   const Context& context = checker.context;
   Buffer<StateId> states;
   std::uint64_t digest = 0;
-  RowWalk(*piece.rows).visit_states(piece.rows->patch_targets, [&](const RowWindow<StateId>& window) {
-    list_window_states(window, to_id(piece.location.first_state), states);
+  walk.visit_states(walk.get_rows().patch_targets, [&](const RowWindow<StateId>& window) {
+    list_window_states(window, to_id(piece.first_state), states);
     digest +=
         digest_table(context.layout.get_shape(), states, window.table, context.shard.profile.digest_formula);
-    if (equivalence != nullptr) equivalence->add_output_rows(window);
   });
-  checker.verified_pieces.push_back({piece.location, digest});
+  checker.verified_pieces.push_back({piece, digest});
   context.progress.totals.output_digest += digest;
 }
 
-/// Runs kDigestPart and kInputPart.
-void check_rows(const ChunkChecker& checker, std::span<const PieceTask> tasks) {
-  const std::vector<InputPiece> pieces = list_input_pieces(tasks);
-  const Buffer<StateId> mapped_targets =
-      pieces.empty() ? Buffer<StateId>() : checker.reachability->map_targets(pieces);
-  std::span<const StateId> remaining_targets = mapped_targets;
-  auto piece = pieces.begin();
-  for (const PieceTask& task : tasks) {
-    const TaskHeader header = get_header(task);
-    const Buffer<StateId> member_counts = decode_column<StateId>(task, kMemberCountColumn);
-    EquivalenceCheck equivalence(checker.context, header.first_output_state, member_counts);
-    if (const TaskPiece* output = find_output_piece(task); output != nullptr && has_part(task, kDigestPart))
-      read_output_piece(checker, *output, has_part(task, kInputPart) ? &equivalence : nullptr);
-    for (const auto end = piece + header.input_piece_count; piece != end; ++piece) {
-      equivalence.check_piece(*piece, remaining_targets.first(piece->rows.patch_targets.size()));
-      remaining_targets = remaining_targets.subspan(piece->rows.patch_targets.size());
-    }
-  }
-}
-
-std::vector<SignaturePiece> list_signature_pieces(std::span<const PieceTask> tasks) {
-  std::vector<SignaturePiece> pieces;
-  for (const PieceTask& task : tasks) {
+/// Returns an element for each of `tasks`.
+std::vector<std::optional<SignaturePiece>> list_signature_pieces(std::span<const PieceTask> tasks) {
+  std::vector<std::optional<SignaturePiece>> pieces(tasks.size());
+  for (auto piece = pieces.begin(); const PieceTask& task : tasks) {
     const TaskPiece* output = find_output_piece(task);
     Buffer<SplitCount> splits = decode_column<SplitCount>(task, kSplitColumn);
-    if (output == nullptr || (!has_part(task, kBirthPart) && splits.empty())) continue;
-    pieces.push_back(
-        {to_id(output->location.first_state), *output->rows, has_part(task, kBirthPart), std::move(splits)});
+    if (output != nullptr && (has_part(task, kBirthPart) || !splits.empty())) {
+      piece->emplace(to_id(output->location.first_state), *output->rows,
+                     decode_column<Birth>(task, kBirthColumn), std::move(splits));
+    }
+    ++piece;
   }
   return pieces;
 }
 
-void check_batch(const ChunkChecker& checker, std::span<PieceTask> tasks) {
-  const Shard& shard = checker.context.shard;
-  shard.report_step(
-      {"checking the result", tasks[0].first_state, shard.shape.state_count, /*later_sweep_count=*/0});
-  const std::vector<SignaturePiece> pieces = list_signature_pieces(tasks);
-  // The lookups of the ancestors wait for the network while this thread checks the rows.
-  std::future<ForestSelection> selection = std::async(
-      shares_arrays(shard) ? std::launch::deferred : std::launch::async,
-      [&] { return pieces.empty() ? ForestSelection{} : select_ancestors(checker.ancestry, pieces); });
-  check_rows(checker, tasks);
-  for (PieceTask& task : tasks) {
-    for (TaskPiece& piece : std::span(task.pieces).first(get_header(task).input_piece_count))
-      piece.rows.reset();
+/// Threads pay only if lookups cross a network, and if there is work that can overlap them.
+std::launch choose_launch_policy(const Shard& shard, std::span<const PieceTask> tasks) {
+  constexpr std::size_t kMinPatchCount = 2048;
+  std::size_t patch_count = 0;
+  for (const PieceTask& task : tasks) {
+    for (const TaskPiece& piece : task.pieces) patch_count += piece.rows->patch_targets.size();
   }
-  add_signatures(checker.context, pieces, selection.get(), checker.keys);
+  return shares_arrays(shard) || patch_count < kMinPatchCount ? std::launch::deferred : std::launch::async;
 }
+
+/// Some tasks and their lookups, which other threads may make.
+class Batch {
+ public:
+  Batch(const ChunkChecker& checker, std::span<PieceTask> tasks)
+      : checker_(checker),
+        tasks_(std::move_iterator(tasks.begin()), std::move_iterator(tasks.end())),
+        input_pieces_(list_input_pieces(tasks_)),
+        signature_pieces_(list_signature_pieces(tasks_)) {
+    const std::launch policy = choose_launch_policy(checker.context.shard, tasks_);
+    selection_ =
+        std::async(policy, [this] { return select_ancestors(checker_.ancestry, signature_pieces_); });
+    mapped_targets_ = std::async(policy, [this] {
+      return input_pieces_.empty() ? Buffer<StateId>() : checker_.reachability->map_targets(input_pieces_);
+    });
+  }
+
+  void check_tasks() {
+    const Context& context = checker_.context;
+    context.shard.report_step({"checking the result", tasks_[0].first_state, context.shard.shape.state_count,
+                               /*later_sweep_count=*/0});
+    // The ancestors take several round trips, so their checks come last.
+    const std::vector<std::optional<RowWalk>> walks = check_rows(mapped_targets_.get());
+    const ForestSelection selection = selection_.get();
+    std::span<const NodeHandle> handles = selection.handles;
+    for (std::size_t index = 0; index < tasks_.size(); ++index) {
+      const std::optional<SignaturePiece>& piece = signature_pieces_[index];
+      if (!piece || !walks[index]) continue;
+      add_signatures(context, *piece, *walks[index], *selection.forest,
+                     handles.first(piece->get_handle_count()), checker_.keys);
+      handles = handles.subspan(piece->get_handle_count());
+    }
+  }
+
+ private:
+  /// Runs kDigestPart and kInputPart, and frees the input rows. Returns the walk of each task's output piece.
+  std::vector<std::optional<RowWalk>> check_rows(std::span<const StateId> mapped_targets) {
+    std::vector<std::optional<RowWalk>> walks(tasks_.size());
+    auto input_piece = input_pieces_.begin();
+    for (auto walk = walks.begin(); PieceTask & task : tasks_) {
+      const TaskHeader header = get_header(task);
+      const Buffer<StateId> member_counts = decode_column<StateId>(task, kMemberCountColumn);
+      EquivalenceCheck equivalence(checker_.context, header.first_output_state, member_counts);
+      if (const TaskPiece* output = find_output_piece(task); output != nullptr) {
+        const RowWalk& output_walk = walk->emplace(*output->rows);
+        if (has_part(task, kDigestPart)) digest_output_piece(checker_, output->location, output_walk);
+        if (has_part(task, kInputPart)) equivalence.add_output_rows(output_walk);
+      }
+      for (TaskPiece& piece : std::span(task.pieces).first(header.input_piece_count)) {
+        const std::size_t patch_count = piece.rows->patch_targets.size();
+        equivalence.check_piece(*input_piece++, mapped_targets.first(patch_count));
+        mapped_targets = mapped_targets.subspan(patch_count);
+        piece.rows.reset();
+      }
+      ++walk;
+    }
+    return walks;
+  }
+
+  const ChunkChecker& checker_;
+  std::vector<PieceTask> tasks_;
+  std::vector<InputPiece> input_pieces_;
+  std::vector<std::optional<SignaturePiece>> signature_pieces_;
+  // Last, because their destructors wait for the threads that read the members above.
+  std::future<ForestSelection> selection_;
+  std::future<Buffer<StateId>> mapped_targets_;
+};
 
 }  // namespace
 
@@ -177,6 +225,9 @@ PieceTask make_piece_task(ChunkTask chunk) {
   add_value_column(task, TaskHeader{chunk.parts, narrow_cast(task.pieces.size()), chunk.first_output_state});
   if (chunk.output_piece) task.pieces.push_back({*chunk.output_piece});
   add_encoded_column(task, chunk.splits);
+  Buffer<Birth> births(chunk.origins.size());
+  std::ranges::transform(chunk.origins, births.begin(), &LocalCertificate::Origin::birth);
+  add_encoded_column(task, births);
   task.add_column(chunk.state_map);
   task.add_column(chunk.depths);
   add_encoded_column(task, chunk.member_counts);
@@ -184,8 +235,21 @@ PieceTask make_piece_task(ChunkTask chunk) {
 }
 
 TaskProcessor ChunkChecker::make_processor(std::size_t batch_bytes) const {
-  return {std::bind_front(decode_piece, std::cref(context)), std::bind_front(check_batch, std::cref(*this)),
-          batch_bytes / kBytesPerPatch, append_task_hash};
+  // The lookups of one batch wait for the network while the one before is checked.
+  const auto pending_batch = std::make_shared<std::unique_ptr<Batch>>();
+  const auto replace_batch = [pending_batch](std::unique_ptr<Batch> batch) {
+    pending_batch->swap(batch);
+    if (batch) batch->check_tasks();
+  };
+  const auto process_batch = [this, replace_batch](std::span<PieceTask> tasks) {
+    replace_batch(std::make_unique<Batch>(*this, tasks));
+    if (shares_arrays(context.shard)) replace_batch(nullptr);
+  };
+  return {.decode_piece = std::bind_front(decode_piece, std::cref(context)),
+          .process_batch = process_batch,
+          .max_batch_patch_count = batch_bytes / 2 / kBytesPerPatch,
+          .prepare_theft = append_task_hash,
+          .finish_batches = [replace_batch] { replace_batch(nullptr); }};
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

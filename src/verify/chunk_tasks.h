@@ -20,7 +20,8 @@ struct ChunkTask {
   std::uint32_t parts;
   StateId first_output_state;
   std::optional<PieceLocation> output_piece;
-  std::span<const SplitCount> splits;  ///< Those whose parents' subblocks it checks.
+  std::span<const SplitCount> splits;                 ///< Those whose parents' subblocks it checks.
+  std::span<const LocalCertificate::Origin> origins;  ///< Of the output states, for kBirthPart.
   // The rest is for kInputPart.
   std::vector<TaskPiece> input_pieces;
   std::span<const StateId> state_map;
@@ -32,7 +33,7 @@ PieceTask make_piece_task(ChunkTask chunk);
 
 /// Runs results of make_piece_task.
 struct ChunkChecker {
-  /// The result refers to this object.
+  /// The result refers to this object. It holds two batches, which take `batch_bytes` together.
   TaskProcessor make_processor(std::size_t batch_bytes) const;
 
   const Context& context;

@@ -88,6 +88,7 @@ std::vector<PieceTask> make_tasks(const Context& context, std::vector<TaskPiece>
     if (chunk.first_state >= signature_position) {
       task.parts |= kBirthPart;
       task.splits = splits.select_range(*range);
+      task.origins = certificate.get_origins().subspan(range->first_index, range->state_count);
     }
     const auto first_piece = next_piece;
     while (next_piece != input_pieces.end() &&
@@ -125,7 +126,7 @@ std::size_t count_task_bytes(std::span<const PieceTask> tasks) {
 /// and no other rank can steal a task from it.
 std::size_t choose_batch_bytes(const Context& context) {
   constexpr std::size_t kMinBytes = 32 << 20;
-  constexpr std::size_t kBytesPerState = 64;
+  constexpr std::size_t kBytesPerState = 112;
   return std::min(context.task.get_batch_bytes(),
                   std::max(kMinBytes, kBytesPerState * context.shard.local_state_count));
 }

@@ -99,8 +99,10 @@ TEST(AliasingTest, SignaturesOfTheVerifier) {
   const auto hash_target = [&](StateId block) {
     const verify::AncestorForest forest{.nodes = {{block, verify::kRootBirth, 0, 0}}};
     const std::array<verify::NodeHandle, 1 + kRowPadding> targets{};
-    verify::BlockHasher hasher(forest, multiset.get_linear_hasher(), 1);
-    return hasher.hash_blocks(targets.data(), 5);
+    Buffer<verify::BlockHashes> results;
+    verify::BlockHasher(forest, multiset.get_linear_hasher())
+        .hash_blocks({{}, {}, 1, targets.data(), 1}, std::array{verify::BlockQuery{0, 5}}, results);
+    return results[0];
   };
   expect_all_bits_count([&](StateId block) { return hash_target(block).earlier; });
   expect_all_bits_count([&](StateId block) { return hash_target(block).later; });

@@ -107,9 +107,7 @@ TEST(LinearHasherTest, DependsOnEachWordAndOnNoPadding) {
       }
     });
     for (std::uint32_t word = 0; word < 2 * kMaxLaneCount; ++word) {
-      std::array<std::uint64_t, kMaxLaneCount> values{};
-      values[word / 2] = std::uint64_t{1} << word % 2 * 32;
-      hashes.insert(hasher.hash_result(values).sums);
+      hashes.insert(hasher.hash_result(word / 2, std::uint64_t{1} << word % 2 * 32).sums);
     }
     EXPECT_EQ(hashes.size(), 2 + symbol_count + 2 * kMaxLaneCount);
   }
@@ -161,21 +159,26 @@ TEST(BlockHasherTest, HashesTheBlocksOfBothRoundsInAnyOrder) {
       const std::uint32_t step = iteration % 2 == 0 ? 1 : 7;
       const AncestorForest forest = generate_tree(random, rows.get_row_count(), step);
       const MultisetHasher multiset(ByteReader(draw_multiset_key(rows.symbol_count)), rows.symbol_count);
-      BlockHasher hasher(forest, multiset.get_linear_hasher(), rows.symbol_count);
-      for (std::size_t index = 0; index < 8 * rows.get_row_count(); ++index) {
-        const std::span<const StateId> row = rows.get_row(index / 8);
-        const auto hash_blocks = [&](Birth birth) {
-          std::vector<StateId> blocks;
-          for (const StateId target : row)
-            blocks.push_back(forest.find_ancestor(&forest.nodes[target], birth)->block);
-          return hash_targets(multiset.get_linear_hasher(), blocks);
-        };
-        std::vector<NodeHandle> targets(row.begin(), row.end());
-        targets.resize(row.size() + kRowPadding, random());
-        const std::uint32_t round = 1 + random() % (30 * step);
-        const BlockHashes hashes = hasher.hash_blocks(targets.data(), round);
-        ASSERT_EQ(hashes.earlier, hash_blocks(get_birth(round) - 2));
-        ASSERT_EQ(hashes.later, hash_blocks(get_birth(round) - 1));
+      const auto hash_blocks = [&](std::size_t row, Birth birth) {
+        std::vector<StateId> blocks;
+        for (const StateId target : rows.get_row(row))
+          blocks.push_back(forest.nodes[forest.find_ancestor(narrow_cast(target), birth)].block);
+        return hash_targets(multiset.get_linear_hasher(), blocks);
+      };
+      std::vector<NodeHandle> targets(rows.targets.begin(), rows.targets.end());
+      targets.resize(targets.size() + kRowPadding, random());
+      const RowWindow<NodeHandle> window{{}, {}, rows.symbol_count, targets.data(), rows.symbol_count};
+      BlockHasher hasher(forest, multiset.get_linear_hasher());
+      for (std::uint32_t index = 0; index < 8 * rows.get_row_count();) {
+        std::vector<BlockQuery> queries(
+            std::min<std::size_t>(random() % 40, 8 * rows.get_row_count() - index));
+        for (BlockQuery& query : queries) query = {index++ / 8, narrow_cast(1 + random() % (30 * step))};
+        Buffer<BlockHashes> results;
+        hasher.hash_blocks(window, queries, results);
+        for (const BlockHashes* hashes = results.data(); const auto [row, round] : queries) {
+          ASSERT_EQ(hashes->earlier, hash_blocks(row, get_birth(round) - 2));
+          ASSERT_EQ(hashes++->later, hash_blocks(row, get_birth(round) - 1));
+        }
       }
     }
   });

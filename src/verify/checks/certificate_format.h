@@ -23,6 +23,7 @@ class RecordKey {
       : bits_(rule_index << kRuleShift | (static_cast<std::uint32_t>(kind) + lane)) {}
 
   std::uint32_t get_rule_index() const { return bits_ >> kRuleShift; }
+  std::uint32_t get_bits() const { return bits_; }
   auto operator<=>(const RecordKey&) const = default;  // NOLINT(modernize-use-nullptr): false positive.
 
  private:

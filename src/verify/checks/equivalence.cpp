@@ -1,51 +1,43 @@
 #include "verify/checks/equivalence.h"
 
-#include "rows/row_digest.h"
+#include "verify/kernels/row_hashes.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-void EquivalenceCheck::add_output_rows(const RowWindow<StateId>& window) {
-  for (const WalkStep& step : window.steps) __builtin_prefetch(&member_counts_[step.row]);
-  hasher_.hash_rows(window.table, window_hashes_);
-  for (const LinearHash* hash = window_hashes_.data(); const WalkStep& step : window.steps) {
-    const StateCount count = member_counts_[step.row];
-    expected_members_.add_element({first_output_state_ + step.row, 0, *hash, count}, count != 0);
-    output_hashes_[step.row] = *hash++;
-  }
+void EquivalenceCheck::add_output_rows(const RowWalk& walk) {
+  hash_rows(walk, walk.get_rows().patch_targets, hasher_.get_linear_hasher(), output_hashes_);
+  MultisetBuilder members(hasher_);
+  for (RowOffset row = 0; row < member_counts_.size(); ++row)
+    members.add_element({first_output_state_ + row, 0, output_hashes_[row], member_counts_[row]},
+                        member_counts_[row] != 0);
+  sums_.expected_members += members.take_hash();
 }
 
-void EquivalenceCheck::check_members(const InputPiece& piece, const RowWindow<StateId>& window) {
-  // The numbering check leaves only the distant and the unreachable states outside the piece.
-  const auto get_output_row = [&](StateId output_state) {
-    return std::min<std::size_t>(output_state - first_output_state_, member_counts_.size());
-  };
-  for (const WalkStep& step : window.steps)
-    __builtin_prefetch(&output_hashes_[get_output_row(piece.output_states[step.row])]);
-  hasher_.hash_rows(window.table, window_hashes_);
-  for (const LinearHash* hash = window_hashes_.data(); const WalkStep& step : window.steps) {
-    const StateId output_state = piece.output_states[step.row];
+void EquivalenceCheck::check_members(const InputPiece& piece, std::span<const LinearHash> hashes) {
+  MultisetBuilder distant_members(hasher_);
+  for (RowOffset row = 0; row < hashes.size(); ++row) {
+    const StateId output_state = piece.output_states[row];
     const bool is_distant = output_state < first_output_state_;
-    distant_members_.add_element({output_state, 0, *hash}, is_distant);
-    // A product replaces an unpredictable branch.
-    const auto& [left, right] = std::pair(hash++->sums, output_hashes_[get_output_row(output_state)].sums);
+    distant_members.add_element({output_state, 0, hashes[row]}, is_distant);
+    // The numbering check leaves only the distant and the unreachable states outside the piece.
+    const auto& left = hashes[row].sums;
+    const auto& right =
+        output_hashes_[std::min<std::size_t>(output_state - first_output_state_, member_counts_.size())].sums;
     const std::uint64_t difference = (left[0] ^ right[0]) | (left[1] ^ right[1]) | (left[2] ^ right[2]);
+    // A product replaces an unpredictable branch.
     if (difference * static_cast<std::uint64_t>(!is_distant) != 0 && output_state != kNoState) {
       fail_check("output state {} and its members have different rows, such as that of state {}",
-                 output_state, piece.first_state + step.row);
+                 output_state, piece.first_state + row);
     }
   }
+  sums_.distant_members += distant_members.take_hash();
 }
 
 void EquivalenceCheck::check_piece(const InputPiece& piece, std::span<const StateId> mapped_targets) {
-  const RowWalk walk(piece.rows);
-  Buffer<StateId> states;
-  walk.visit_states(piece.rows.patch_targets, [&](const RowWindow<StateId>& window) {
-    list_window_states(window, piece.first_state, states);
-    sums_.checksum += checksum_table(states, window.table);
-  });
-  walk.visit_states(mapped_targets, [&](const RowWindow<StateId>& window) { check_members(piece, window); });
-  sums_.distant_members += distant_members_.take_hash();
-  sums_.expected_members += expected_members_.take_hash();
+  Buffer<LinearHash> hashes(piece.rows.get_row_count());
+  sums_.checksum += hash_and_checksum_rows(RowWalk(piece.rows), piece.first_state, mapped_targets,
+                                           hasher_.get_linear_hasher(), hashes);
+  check_members(piece, hashes);
 }
 
 void EquivalenceCheck::check_totals(const Context& context, const Totals& totals) {

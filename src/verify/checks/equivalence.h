@@ -16,16 +16,16 @@ class EquivalenceCheck {
   /// `member_counts` has the number of distant members of each output state whose representative is in the
   /// chunk, from `first_output_state` on.
   EquivalenceCheck(const Context& context, StateId first_output_state, std::span<const StateId> member_counts)
-      : hasher_(context.progress.get_hasher().get_linear_hasher()),
+      : hasher_(context.progress.get_hasher()),
         sums_(context.progress.totals.input),
         first_output_state_(first_output_state),
         member_counts_(member_counts),
-        output_hashes_(member_counts.size() + 1, {}),
-        distant_members_(context.progress.get_hasher()),
-        expected_members_(context.progress.get_hasher()) {}
+        output_hashes_(member_counts.size() + 1) {
+    output_hashes_.back() = {};
+  }
 
-  /// All rows of those output states precede the input pieces.
-  void add_output_rows(const RowWindow<StateId>& window);
+  /// Gets the rows of those output states, if there are any, before the input pieces.
+  void add_output_rows(const RowWalk& walk);
 
   /// `mapped_targets` has the output state of each patch target.
   void check_piece(const InputPiece& piece, std::span<const StateId> mapped_targets);
@@ -34,16 +34,13 @@ class EquivalenceCheck {
   static void check_totals(const Context& context, const Totals& totals);
 
  private:
-  void check_members(const InputPiece& piece, const RowWindow<StateId>& window);
+  void check_members(const InputPiece& piece, std::span<const LinearHash> hashes);
 
-  const LinearHasher& hasher_;
+  const MultisetHasher& hasher_;
   InputSums& sums_;
   StateId first_output_state_;
   std::span<const StateId> member_counts_;
   Buffer<LinearHash> output_hashes_;  ///< A further one stands for any other output state.
-  Buffer<LinearHash> window_hashes_;
-  MultisetBuilder distant_members_;
-  MultisetBuilder expected_members_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

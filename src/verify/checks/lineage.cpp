@@ -10,10 +10,7 @@ void check_births(const AncestorForest& forest, std::uint32_t first, std::uint32
   const AncestorNode* nodes = forest.nodes.data();
   for (std::size_t index = first; index < end; ++index) {
     __builtin_prefetch(&nodes[nodes[std::min<std::size_t>(index + kPrefetchDistance, end - 1)].parent_index]);
-    const AncestorNode& parent = nodes[nodes[index].parent_index];
-    if (parent.birth < nodes[index].birth || nodes[index].birth == kRootBirth) continue;
-    fail_check("in the lineage, a child of round {} is not younger than its parent, output state {}",
-               nodes[index].birth - 1, parent.block);
+    if (nodes[index].birth != kRootBirth) check_birth(nodes[index].birth, nodes[nodes[index].parent_index]);
   }
 }
 
@@ -32,6 +29,11 @@ void check_depths(const AncestorForest& forest, std::uint32_t first, std::uint32
       }
     }
   }
+}
+
+void reject_birth(Birth birth, const AncestorNode& parent) {
+  fail_check("in the lineage, a child of round {} is not younger than its parent, output state {}", birth - 1,
+             parent.block);
 }
 
 void reject_depth() { fail_check("the lineage has a depth above {}", kMaxLineageDepth); }

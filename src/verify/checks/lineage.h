@@ -6,7 +6,14 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-/// Checks the births of the nodes [`first`, `end`).
+[[noreturn]] void reject_birth(Birth birth, const AncestorNode& parent);
+
+/// Checks the `birth` of a child of `parent`.
+inline void check_birth(Birth birth, const AncestorNode& parent) {
+  if (birth <= parent.birth) reject_birth(birth, parent);
+}
+
+/// Checks the births of the nodes [`first`, `end`), given that `forest` has all their ancestors.
 void check_births(const AncestorForest& forest, std::uint32_t first, std::uint32_t end);
 
 /// Checks their depths, given that all nodes pass check_births.

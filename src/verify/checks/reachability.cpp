@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "verify/kernels/row_walk.h"
+#include "verify/kernels/unrolled_loops.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
@@ -51,30 +52,10 @@ Buffer<std::uint8_t> find_unproved_states(const Context& context, std::span<cons
 /// A repeated request may still be running.
 bool read_flag(std::uint8_t& flag) { return std::atomic_ref(flag).load(std::memory_order_relaxed) != 0; }
 
-/// Sets each patch's element of `patch_values` to its row's element of `row_values`.
-void spread_values(const PackedRows& rows, std::span<const SearchDepth> row_values,
-                   std::span<SearchDepth> patch_values) {
-  // Patch counts are unpredictable, so each row writes whole groups, and later rows overwrite the excess.
-  constexpr std::size_t kGroupSize = 16;
-  for (std::size_t row = 0; row < row_values.size(); ++row) {
-    const SearchDepth value = row_values[row];
-    const std::size_t end = rows.patch_offsets[row + 1];
-    std::size_t patch = rows.patch_offsets[row];
-    if (end + kGroupSize > patch_values.size()) {
-      std::fill(patch_values.data() + patch, patch_values.data() + end, value);
-      continue;
-    }
-    do {
-      std::fill_n(&patch_values[patch], kGroupSize, value);
-      patch += kGroupSize;
-    } while (patch < end);
-  }
-}
-
 /// Sets each patch's element of `patch_values` to the lowest of `row_values` among the rows that contain it.
 void find_patch_minimums(const PackedRows& rows, std::span<const SearchDepth> row_values,
                          std::span<SearchDepth> patch_values) {
-  spread_values(rows, row_values, patch_values);
+  spread_to_patches(rows, row_values, patch_values);
   // A row can lower an inherited patch only if its value is below that of its reference.
   const auto is_lower = [&](std::size_t row) { return row_values[row] < row_values[rows.references[row]]; };
   std::size_t first_lower_row = 0;

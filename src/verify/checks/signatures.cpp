@@ -6,8 +6,9 @@
 #include <numeric>
 
 #include "verify/checks/equations.h"
-#include "verify/kernels/row_walk.h"
+#include "verify/checks/lineage.h"
 #include "verify/kernels/target_blocks.h"
+#include "verify/kernels/unrolled_loops.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
@@ -20,19 +21,9 @@ Buffer<std::uint32_t> index_splits(const SignaturePiece& piece) {
   return offsets;
 }
 
-/// Appends the first `count` of `handles` to `list`.
-void append_handles(std::span<const NodeHandle> handles, std::size_t count, Buffer<NodeHandle>& list) {
-  // Most rows take the copy of constant size, which has no unpredictable branch.
-  constexpr std::size_t kGroupSize = 16;
-  if (count > kGroupSize || handles.size() < kGroupSize) return list.append(handles.first(count));
-  list.append(handles.first<kGroupSize>());
-  list.resize(list.size() - kGroupSize + count);
-}
-
-/// Checks one piece.
+/// Checks one piece, a window of rows at a time.
 class SignatureCheck {
  public:
-  /// `handles` are those of the piece's states and then of its patch targets.
   SignatureCheck(const Context& context, const AncestorForest& forest, const SignaturePiece& piece,
                  std::span<const NodeHandle> handles)
       : forest_(forest),
@@ -41,77 +32,108 @@ class SignatureCheck {
         patch_handles_(handles.subspan(piece.rows.get_row_count())),
         split_offsets_(index_splits(piece)),
         hasher_(context.progress.get_hasher().get_linear_hasher()),
-        block_hasher_(forest, hasher_, context.shard.shape.symbol_count),
+        block_hasher_(forest, hasher_),
         equations_(context.task.quotient.rules, forest, hasher_),
-        children_(context.progress.get_hasher()),
-        parents_(context.progress.get_hasher()) {}
+        multisets_{MultisetBuilder(context.progress.get_hasher()),
+                   MultisetBuilder(context.progress.get_hasher())} {}
 
-  void add_signatures(SignatureSums& sums, DistinctKeys& keys) {
-    RowWalk(piece_.rows).visit_indexes(patch_handles_, [&](const RowWindow<NodeHandle>& window) {
-      for (std::size_t index = 0; index < window.steps.size();) {
-        for (const std::size_t end = index + prefetch_rows(window.steps.subspan(index)); index < end; ++index)
-          add_state(window.steps[index], {window.get_targets(index), window.symbol_count});
-      }
-      for (const KeyWords& words : key_words_) {
+  void add_signatures(const RowWalk& walk, SignatureSums& sums, DistinctKeys& keys) {
+    walk.visit_indexes(patch_handles_, [&](const RowWindow<NodeHandle>& window) {
+      prefetch_rows(window.steps);
+      list_subblocks(window.steps);
+      equations_.check_window(window, open_states_);
+      block_hasher_.hash_blocks(window, queries_, block_hashes_);
+      key_words_.resize(subblocks_.size());
+      for (std::size_t index = 0; index < subblocks_.size(); ++index)
+        key_words_[index] = add_subblock(window, subblocks_[index], block_hashes_[index]);
+      keys_.resize(key_words_.size());
+      std::ranges::transform(key_words_, keys_.begin(), [](const KeyWords& words) {
         const XXH128_hash_t hash = XXH3_128bits(words.data(), sizeof words);
-        const DistinctKeys::Key key{hash.low64, hash.high64};
+        return DistinctKeys::Key{hash.low64, hash.high64};
+      });
+      for (const DistinctKeys::Key key : keys_) {
         keys.add_key(key);
         sums.key_sum += DistinctKeys::fold_key(key);
       }
       sums.key_count += key_words_.size();
-      key_words_.clear();
     });
-    sums.children += children_.take_hash();
-    sums.parents += parents_.take_hash();
+    sums.children += multisets_[0].take_hash();
+    sums.parents += multisets_[1].take_hash();
   }
 
  private:
+  /// A state of the window as a subblock of `split`. Its `child_count` is 0 if the state is a child.
+  struct Subblock {
+    std::uint32_t row_index;
+    SplitCount split;
+  };
+
   /// A split and the hash of a signature.
   using KeyWords = std::array<std::uint64_t, 2 + LinearHash::kSumCount>;
 
-  /// Returns the number of `steps` whose nodes it has brought into the first-level cache.
-  std::size_t prefetch_rows(std::span<const WalkStep> steps) {
-    constexpr std::size_t kMaxNodeCount = 128;
+  void prefetch_rows(std::span<const WalkStep> steps) {
     prefetched_nodes_.clear();
-    std::size_t count = 0;
-    for (; count < steps.size() && prefetched_nodes_.size() < kMaxNodeCount; ++count) {
-      const WalkStep& step = steps[count];
+    for (const WalkStep& step : steps) {
       __builtin_prefetch(piece_.splits.data() + split_offsets_[step.row]);
       prefetched_nodes_.push_back(state_handles_[step.row]);
-      append_handles(patch_handles_.subspan(step.first_patch), step.patch_count, prefetched_nodes_);
+      // Most rows take the copy of constant size, which has no unpredictable branch.
+      constexpr std::size_t kGroupSize = 16;
+      const std::span<const NodeHandle> handles = patch_handles_.subspan(step.first_patch);
+      if (step.patch_count > kGroupSize || handles.size() < kGroupSize) {
+        prefetched_nodes_.append(handles.first(step.patch_count));
+      } else {
+        prefetched_nodes_.append(handles.first<kGroupSize>());
+        prefetched_nodes_.resize(prefetched_nodes_.size() - kGroupSize + step.patch_count);
+      }
     }
     forest_.prefetch_ancestors(prefetched_nodes_);
-    return count;
   }
 
-  void add_state(const WalkStep& step, std::span<const NodeHandle> targets) {
-    const AncestorNode* state = forest_.get_node(state_handles_[step.row]);
-    const LinearHash label = hasher_.hash_label(step.label);
-    equations_.begin_state(state, targets);
-    if (piece_.has_births && state->birth != kRootBirth) {
-      const StateId parent = forest_.nodes[state->parent_index].block;
-      children_.add_element({parent, state->birth - 1, add_key(parent, state->birth - 1, label, targets)});
+  /// Sets `subblocks_`, `queries_` and `open_states_`.
+  void list_subblocks(std::span<const WalkStep> steps) {
+    subblocks_.clear();
+    open_states_.resize(steps.size());
+    const SplitCount no_split{};
+    const SplitCount* splits = piece_.splits.empty() ? &no_split : piece_.splits.data();
+    const std::size_t last_split = std::max<std::size_t>(piece_.splits.size(), 1) - 1;
+    for (std::uint32_t index = 0; index < steps.size(); ++index) {
+      const std::size_t row = steps[index].row;
+      const std::uint32_t node_index = state_handles_[row] & ~kHasDistance;
+      const AncestorNode& state = forest_.nodes[node_index];
+      open_states_[index] = {node_index, 0};
+      if (piece_.has_births() && state.birth != kRootBirth)
+        subblocks_.push_back({index, {forest_.nodes[state.parent_index].block, state.birth - 1, 0}});
+      const std::size_t first_split = split_offsets_[row];
+      append_elements<2>(split_offsets_[row + 1] - first_split, subblocks_, [&](std::size_t offset) {
+        return Subblock{index, splits[std::min(first_split + offset, last_split)]};
+      });
     }
-    for (std::size_t index = split_offsets_[step.row]; index < split_offsets_[step.row + 1]; ++index) {
-      const auto [parent, round, child_count] = piece_.splits[index];
-      parents_.add_element({state->block, round, add_key(state->block, round, label, targets), child_count});
+    queries_.resize(subblocks_.size());
+    for (BlockQuery* query = queries_.data(); const auto& [row_index, split] : subblocks_) {
+      *query++ = {row_index, split.round};
+      OpenState& state = open_states_[row_index];
+      // The forest has no blocks for a round before the parent's birth.
+      check_birth(get_birth(split.round) + static_cast<Birth>(split.child_count == 0),
+                  forest_.nodes[state.node_index]);
+      state.end_round = std::max(state.end_round, split.round + 1);
     }
   }
 
-  /// Adds the key of a subblock of the split (`parent`, `round`). Returns the hash of what all subblocks of
-  /// that split must share.
-  [[gnu::always_inline]] LinearHash add_key(StateId parent, std::uint32_t round, LinearHash label,
-                                            std::span<const NodeHandle> targets) {
+  /// Adds what all subblocks of its split must share to its multiset, and returns what must differ.
+  [[gnu::always_inline]] KeyWords add_subblock(const RowWindow<NodeHandle>& window, const Subblock& subblock,
+                                               const BlockHashes& blocks) {
+    const auto [parent, round, child_count] = subblock.split;
+    const LinearHash label = hasher_.hash_label(window.steps[subblock.row_index].label);
     LinearHash common;
     LinearHash distinguishing = label;
     if (round != 0) {
-      const BlockHashes& blocks = block_hasher_.hash_blocks(targets.data(), round);
-      common = label + equations_.hash_result(round - 1) + blocks.earlier;
-      distinguishing = equations_.hash_result(round) + blocks.later;
+      common = label + equations_.get_result(subblock.row_index, round - 1) + blocks.earlier;
+      distinguishing = equations_.get_result(subblock.row_index, round) + blocks.later;
     }
+    const auto is_parent = static_cast<StateCount>(child_count != 0);
+    multisets_[is_parent].add_element({parent, round, common, child_count + 1 - is_parent});
     const auto [first, second, third] = distinguishing.sums;
-    key_words_.push_back({parent, round, first, second, third});
-    return common;
+    return {parent, round, first, second, third};
   }
 
   const AncestorForest& forest_;
@@ -122,38 +144,25 @@ class SignatureCheck {
   const LinearHasher& hasher_;
   BlockHasher block_hasher_;
   EquationCheck equations_;
-  MultisetBuilder children_;
-  MultisetBuilder parents_;
-  Buffer<KeyWords> key_words_;  ///< Of the current window.
+  std::array<MultisetBuilder, 2> multisets_;  ///< Of the children and of the parents.
+  // Of the current window.
   Buffer<NodeHandle> prefetched_nodes_;
+  Buffer<OpenState> open_states_;
+  Buffer<Subblock> subblocks_;
+  Buffer<BlockQuery> queries_;
+  Buffer<BlockHashes> block_hashes_;
+  Buffer<KeyWords> key_words_;
+  Buffer<DistinctKeys::Key> keys_;
 };
 
 }  // namespace
 
-ForestSelection select_ancestors(const Ancestry& ancestry, std::span<const SignaturePiece> pieces) {
-  std::size_t count = 0;
-  for (const SignaturePiece& piece : pieces)
-    count += piece.rows.get_row_count() + piece.rows.patch_targets.size();
-  Buffer<StateId> states;
-  states.reserve(count);
-  for (const SignaturePiece& piece : pieces) {
-    states.resize(states.size() + piece.rows.get_row_count());
-    std::iota(states.end() - piece.rows.get_row_count(), states.end(), piece.first_state);
-    states.append(piece.rows.patch_targets);
-  }
-  return ancestry.select_states(std::move(states));
-}
-
-void add_signatures(const Context& context, std::span<const SignaturePiece> pieces,
-                    const ForestSelection& selection, DistinctKeys& keys) {
+void add_signatures(const Context& context, const SignaturePiece& piece, const RowWalk& walk,
+                    const AncestorForest& forest, std::span<const NodeHandle> handles, DistinctKeys& keys) {
+  piece.check_births(forest, handles);
   Totals& totals = context.progress.totals;
-  for (std::span<const NodeHandle> handles = selection.handles; const SignaturePiece& piece : pieces) {
-    const std::size_t count = piece.rows.get_row_count() + piece.rows.patch_targets.size();
-    SignatureCheck(context, *selection.forest, piece, handles.first(count))
-        .add_signatures(totals.signatures, keys);
-    handles = handles.subspan(count);
-    totals.signature_patch_count += piece.rows.patch_targets.size();
-  }
+  SignatureCheck(context, forest, piece, handles).add_signatures(walk, totals.signatures, keys);
+  totals.signature_patch_count += piece.rows.patch_targets.size();
 }
 
 void check_signatures(const Context& context, const Totals& totals, DistinctKeys& keys) {

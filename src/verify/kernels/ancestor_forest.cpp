@@ -1,60 +1,109 @@
 #include "verify/kernels/ancestor_forest.h"
 
+#include "shard/gather.h"
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-void AncestorForest::prefetch_ancestors(std::span<NodeHandle> indexes) const {
-  const auto prefetch_parents = [&](bool prefetches_records) {
-    for (NodeHandle& index : indexes) {
-      if (prefetches_records) __builtin_prefetch(records.data() + nodes[index].first_record);
-      index = nodes[index].parent_index;
-      __builtin_prefetch(&nodes[index]);
-    }
+void AncestorForest::resize_arrays(std::size_t node_count, std::size_t record_count) {
+  if (node_count >= kHasDistance) throw_narrowing_error(node_count, kHasDistance - 1);
+  if (record_count > UINT32_MAX) throw_narrowing_error(record_count, UINT32_MAX);
+  const auto resize_array = [](auto& array, std::size_t size, std::size_t spare_count) {
+    array.resize(size + spare_count);
+    array.resize(size);
   };
-  for (NodeHandle& index : indexes) __builtin_prefetch(&nodes[index &= ~kHasDistance]);
-  if (records.empty()) return prefetch_parents(false);
-  // Closures split a block in many steps, so their lineages are deeper.
-  constexpr int kLevelCount = 4;
-  for (int level = 0; level < kLevelCount; ++level) prefetch_parents(true);
+  resize_array(nodes, node_count, 1);
+  resize_array(record_keys, record_count, kRecordPadding);
+  resize_array(record_values, record_count, kRecordPadding);
 }
 
-void AncestorForest::mark_distances(std::span<const RoundRule> rules, std::uint32_t first,
-                                    std::uint32_t end) {
-  if (has_distance.empty()) return;
-  Buffer<Birth> distance_births;  // By rule.
-  for (const RoundRule& rule : rules)
-    distance_births.push_back(rule.rule == JumpRule::kDistance ? get_birth(rule.round) : UINT32_MAX);
+void AncestorForest::set_records(std::size_t first_record, std::span<const Record> records) {
+  std::uint32_t* key = record_keys.data() + first_record;
+  std::uint64_t* value = record_values.data() + first_record;
+  for (const Record& record : records) {
+    *key++ = record.key.get_bits();
+    *value++ = record.value;
+  }
+}
+
+void AncestorForest::append_padding() {
+  nodes.push_back({kNoState, kRootBirth, 0, narrow_cast(record_keys.size())});
+  record_keys.append(std::array<std::uint32_t, kRecordPadding>{});
+  record_values.append(std::array<std::uint64_t, kRecordPadding>{});
+}
+
+void AncestorForest::prefetch_ancestors(std::span<NodeHandle> indexes) const {
+  for (NodeHandle& index : indexes) __builtin_prefetch(&nodes[index &= ~kHasDistance]);
+  for (const NodeHandle index : indexes) __builtin_prefetch(&nodes[nodes[index].parent_index]);
+}
+
+void AncestorForest::find_own_rules(std::uint32_t first, std::uint32_t end) {
+  if (record_rules.empty()) return;
+  // A loop over the records of each node would have an unpredictable length. The rules of a node ascend, so
+  // a prefix XOR has the bit of each record whose predecessor has another.
+  constexpr std::uint32_t kGroupSize = 1024;
+  const auto get_bit = [&](std::size_t record) {
+    return get_rule_bit(record_keys[record] >> RecordKey::kRuleShift);
+  };
+  Buffer<RuleMask> prefixes;
+  while (first < end) {
+    const std::uint32_t group_end = first + std::min(kGroupSize, end - first);
+    const std::size_t offset = nodes[first].first_record;
+    prefixes.resize(nodes[group_end].first_record - offset + 1);
+    RuleMask prefix = 0;
+    RuleMask previous_bit = 0;
+    for (std::size_t index = 0; index < prefixes.size(); ++index) {
+      const RuleMask bit = get_bit(offset + index);
+      prefixes[index] = prefix ^= bit & ~std::exchange(previous_bit, bit);
+    }
+    for (; first < group_end; ++first) {
+      const std::size_t first_record = nodes[first].first_record;
+      const auto has_records = static_cast<std::uint32_t>(nodes[first + 1].first_record != first_record);
+      const std::size_t last_record = nodes[first + 1].first_record - has_records;
+      record_rules[first] = (get_bit(first_record) & -has_records) |
+                            (prefixes[first_record - offset] ^ prefixes[last_record - offset]);
+    }
+  }
+}
+
+void AncestorForest::inherit_rules(const RuleIndex& rules, std::uint32_t first, std::uint32_t end) {
+  if (record_rules.empty()) return;
+  // Whether an ancestor has inherited its own rules yet does not change the result.
+  const auto access_rules = [&](std::uint32_t index) { return std::atomic_ref(record_rules[index]); };
   struct Search {
     std::uint32_t origin;
     std::uint32_t ancestor;
-    Birth last_birth;  ///< A child reads its parent's source of its own birth round, and no later record.
   };
   // Level by level, the cache misses of a group overlap.
-  std::array<Search, 256> searches;
+  std::array<Search, 512> searches;
   while (first < end) {
     std::size_t count = std::min<std::size_t>(searches.size(), end - first);
-    for (std::size_t index = 0; index < count; ++index, ++first)
-      searches[index] = {first, first, UINT32_MAX - 1};
+    for (std::size_t index = 0; index < count; ++index, ++first) searches[index] = {first, first};
     while (count != 0) {
-      const std::span<const Search> level(searches.data(), std::exchange(count, 0));
-      for (const Search& search : level)
-        __builtin_prefetch(records.data() + nodes[search.ancestor].first_record);
-      for (const Search search : level) {
-        const AncestorNode& node = nodes[search.ancestor];
-        const bool is_found = std::ranges::any_of(get_records(&node), [&](const Record& record) {
-          return distance_births[record.key.get_rule_index()] <= search.last_birth;
-        });
-        has_distance[search.origin] = is_found ? 1 : 0;
-        __builtin_prefetch(&nodes[node.parent_index]);
-        searches[count] = {search.origin, node.parent_index, node.birth};
-        count += static_cast<std::size_t>(!is_found && node.birth != kRootBirth);
+      for (const Search search : std::span(searches.data(), std::exchange(count, 0))) {
+        const AncestorNode& child = nodes[search.ancestor];
+        // A child reads its parent's source of its own birth round, and no later record.
+        const RuleMask inherited = access_rules(child.parent_index).load(std::memory_order_relaxed) &
+                                   make_rule_mask(0, rules.find_first_rule(child.birth));
+        const std::atomic_ref own = access_rules(search.origin);
+        own.store(own.load(std::memory_order_relaxed) | inherited, std::memory_order_relaxed);
+        searches[count] = {search.origin, child.parent_index};
+        count += static_cast<std::size_t>(nodes[child.parent_index].parent_index != child.parent_index);
       }
     }
   }
 }
 
-void AncestorForest::add_marks(std::span<NodeHandle> indexes) const {
-  if (has_distance.empty()) return;
-  for (NodeHandle& index : indexes) index |= has_distance[index] * kHasDistance;
+void AncestorForest::add_marks(const RuleIndex& rules, std::span<const RoundRange> ranges,
+                               std::span<NodeHandle> indexes) const {
+  if (record_rules.empty()) return;
+  for (std::size_t index = 0; index < indexes.size(); ++index) {
+    prefetch_to_l2(&record_rules[indexes[std::min(index + kPrefetchDistance, indexes.size() - 1)]]);
+    const RuleMask read_rules = make_rule_mask(rules.find_first_rule(ranges[index].get_first_round()),
+                                               rules.find_first_rule(ranges[index].get_last_round() + 1));
+    indexes[index] |= static_cast<NodeHandle>(
+                          (record_rules[indexes[index]] & read_rules & rules.get_distance_rules()) != 0) *
+                      kHasDistance;
+  }
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

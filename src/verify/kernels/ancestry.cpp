@@ -7,36 +7,16 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
-constexpr std::uint32_t kNoNode = UINT32_MAX;
-
-/// The reply for one state.
-struct FetchedOrigin {
-  PackedId parent;
+/// The first column of a reply has one for each state. The second has the parents that the requested ranges
+/// need, and the third the records in those ranges.
+struct FetchedState {
   Birth birth;
   std::uint32_t record_count;
 };
 
-/// For each of the ascending `states` that has a node among the ascending nodes [`first`, `end`), sets its
-/// element of `indexes` to that node.
-void find_nodes(const AncestorNode* nodes, std::uint32_t first, std::uint32_t end,
-                std::span<const StateId> states, std::span<std::uint32_t> indexes) {
-  constexpr std::size_t kNodesPerSearch = 16;
-  if (end - first > kNodesPerSearch * states.size()) {
-    for (std::size_t index = 0; index < states.size(); ++index) {
-      const AncestorNode* node =
-          std::ranges::lower_bound(nodes + first, nodes + end, states[index], {}, &AncestorNode::block);
-      if (node != nodes + end && node->block == states[index]) indexes[index] = narrow_cast(node - nodes);
-    }
-    return;
-  }
-  // A merge without unpredictable branches. Any other index is kNoNode, whose bits are all set.
-  for (std::size_t index = 0; index < states.size() && first < end;) {
-    const StateId state = states[index];
-    const StateId block = nodes[first].block;
-    indexes[index] &= first | -static_cast<std::uint32_t>(state != block);
-    index += static_cast<std::size_t>(state <= block);
-    first += static_cast<std::uint32_t>(block <= state);
-  }
+template <typename Value>
+std::span<const Value> read_values(ByteReader& reader, std::size_t count) {
+  return {reinterpret_cast<const Value*>(reader.read_bytes(count * sizeof(Value)).data()), count};
 }
 
 /// Reuses the memory of `states`, which must be less than 2^32.
@@ -48,115 +28,162 @@ Buffer<std::uint32_t> convert_to_indexes(Buffer<StateId> states) {
   return words;
 }
 
+/// The rules [`first`, `end`) of the records [`first_record`, `end_record`) of a LocalCertificate.
+struct RecordSelection {
+  std::uint32_t first_record;
+  std::uint32_t end_record;
+  std::uint32_t first_rule;
+  std::uint32_t end_rule;
+  std::uint32_t request;
+};
+
+/// Returns the selected records, and counts them in `replies`. `selections` ascend.
+Buffer<Record> copy_records(const LocalCertificate& certificate, std::span<const RecordSelection> selections,
+                            std::span<FetchedState> replies) {
+  std::size_t max_count = 0;
+  for (const RecordSelection& selection : selections)
+    max_count += selection.end_record - selection.first_record;
+  Buffer<Record> records(max_count);
+  Record* end = records.data();
+  std::span<const Record> piece;
+  std::uint32_t piece_offset = 0;
+  for (std::size_t index = 0; index < selections.size(); ++index) {
+    const std::uint32_t ahead =
+        selections[std::min(index + kPrefetchDistance, selections.size() - 1)].first_record;
+    __builtin_prefetch(piece.data() + std::min<std::size_t>(ahead - piece_offset, piece.size()));
+    const auto [first_record, end_record, first_rule, end_rule, request] = selections[index];
+    if (first_record - piece_offset >= piece.size())
+      piece = certificate.select_records(piece_offset = first_record);
+    const Record* const begin = end;
+    for (const Record& record : piece.subspan(first_record - piece_offset, end_record - first_record)) {
+      *end = record;
+      end += static_cast<std::size_t>(record.key.get_rule_index() - first_rule < end_rule - first_rule);
+    }
+    replies[request].record_count = narrow_cast(end - begin);
+  }
+  records.resize(end - records.data());
+  return records;
+}
+
 }  // namespace
 
 Ancestry::Ancestry(const Context& context, LocalCertificate certificate)
     : rules_(context.task.quotient.rules),
+      // The last round only selects records.
+      range_length_count_(context.task.quotient.rules.empty() ? 1 : 8),
       memory_size_(std::span(certificate.origins).size_bytes() +
                    certificate.get_record_count() * sizeof(Record)),
       certificate_(std::move(certificate)),
       shared_forest_(build_shared_forest(context, certificate_)),
       lookup_(context.shard, std::bind_front(&OutputLayout::find_owner, &context.layout),
-              context.layout.get_ranges(),
-              [this](std::span<const std::uint32_t> indexes, std::span<const SearchDepth> /*arguments*/) {
-                return answer_request(indexes);
-              }) {}
+              context.layout.get_ranges(), std::bind_front(&Ancestry::answer_request, this)) {}
 
-CheckedLookup::Message Ancestry::answer_request(std::span<const std::uint32_t> indexes) const {
+CheckedLookup::Message Ancestry::answer_request(std::span<const std::uint32_t> indexes,
+                                                std::span<const SearchDepth> range_codes) const {
+  if (range_codes.size() != indexes.size()) throw CorruptDataError("a lookup of ancestors has no ranges");
   const LocalCertificate::Origin* origins = certificate_.origins.data();
-  Buffer<FetchedOrigin> replies(indexes.size());
-  std::size_t record_count = 0;
-  for (std::size_t request = 0; request < indexes.size(); ++request) {
+  Buffer<FetchedState> replies(indexes.size());
+  Buffer<PackedId> parents(indexes.size());
+  Buffer<RecordSelection> selections(indexes.size());
+  PackedId* parent = parents.data();
+  RecordSelection* selection = selections.data();
+  for (std::uint32_t request = 0; request < indexes.size(); ++request) {
     prefetch_to_l2(&origins[indexes[std::min(request + 3 * kPrefetchDistance, indexes.size() - 1)]]);
     const LocalCertificate::Origin* origin = &origins[indexes[request]];
-    replies[request] = {origin->parent, origin->birth, origin[1].first_record - origin->first_record};
-    record_count += replies[request].record_count;
+    const RoundRange range =
+        RoundRange::decode_range(get_low_bits(range_codes[request]), range_length_count_);
+    replies[request] = {origin->birth, 0};
+    *parent = origin->parent;
+    parent += static_cast<std::size_t>(range.needs_parent(origin->birth));
+    *selection = {origin[0].first_record, origin[1].first_record,
+                  rules_.find_first_rule(range.get_first_round()),
+                  rules_.find_first_rule(range.get_last_round() + 1), request};
+    selection += static_cast<std::size_t>(origin[0].first_record != origin[1].first_record);
   }
-  Buffer<Record> records(record_count);
-  Record* end = records.data();
-  std::span<const Record> piece;
-  std::uint32_t piece_offset = 0;
-  for (std::size_t request = 0; end != records.end(); ++request) {
-    const std::uint32_t ahead = indexes[std::min(request + kPrefetchDistance, indexes.size() - 1)];
-    __builtin_prefetch(piece.data() +
-                       std::min<std::size_t>(origins[ahead].first_record - piece_offset, piece.size()));
-    const std::uint32_t first = origins[indexes[request]].first_record;
-    if (first - piece_offset >= piece.size()) piece = certificate_.select_records(piece_offset = first);
-    const Record* record = &piece[first - piece_offset];
-    for (std::uint32_t count = replies[request].record_count; count > 0; --count) *end++ = *record++;
-  }
+  parents.resize(parent - parents.data());
+  Buffer<Record> records = copy_records(certificate_, {selections.data(), selection}, replies);
   return {CheckedLookup::Column::wrap_records(std::move(replies)),
+          CheckedLookup::Column::wrap_records(std::move(parents)),
           CheckedLookup::Column::wrap_records(std::move(records))};
 }
 
-Buffer<StateId> Ancestry::fetch_nodes(std::span<const StateId> states, AncestorForest& forest) const {
-  Buffer<StateId> parents(states.size());
-  forest.nodes.resize(forest.nodes.size() + states.size());
-  if (forest.nodes.size() >= kHasDistance) throw_narrowing_error(forest.nodes.size(), kHasDistance - 1);
-  StateId* parent = parents.data();
-  AncestorNode* node = forest.nodes.end() - states.size();
-  lookup_.fetch_replies(
-      states, {}, [&](std::span<const StateId> run, ByteReader& origins, ByteReader& records) {
-        const auto* origin = reinterpret_cast<const FetchedOrigin*>(
-            origins.read_bytes(run.size() * sizeof(FetchedOrigin)).data());
-        std::size_t end_record = forest.records.size();
-        for (const StateId state : run) {
-          *node++ = {state, origin->birth, kNoNode, get_low_bits(end_record)};
-          *parent++ = origin->parent;
-          end_record += origin++->record_count;
-        }
-        if (end_record > UINT32_MAX) throw_narrowing_error(end_record, UINT32_MAX);
-        const std::size_t count = end_record - forest.records.size();
-        forest.records.append(
-            {reinterpret_cast<const Record*>(records.read_bytes(count * sizeof(Record)).data()), count});
-      });
-  return parents;
-}
-
-AncestorForest Ancestry::fetch_forest(std::span<const StateId> first_states) const {
-  AncestorForest forest;
-  forest.nodes.reserve(first_states.size() * 3 / 2);  // Usually enough for all levels.
-  std::vector<std::uint32_t> level_offsets{0};
-  for (Buffer<StateId> parents = fetch_nodes(first_states, forest); !parents.empty();) {
-    if (level_offsets.size() > kMaxLineageDepth + 1) reject_depth();
-    const std::uint32_t first_child = level_offsets.back();
-    level_offsets.push_back(narrow_cast(forest.nodes.size()));
-    const LookupPlan parent_plan = list_distinct_states(std::exchange(parents, {}));
-    const std::span<const StateId> states = parent_plan.get_requested_keys();
-    Buffer<std::uint32_t> indexes(states.size(), kNoNode);
-    for (std::size_t level = 0; level + 1 < level_offsets.size(); ++level)
-      find_nodes(forest.nodes.data(), level_offsets[level], level_offsets[level + 1], states, indexes);
-    Buffer<StateId> missing_states;
-    for (std::size_t index = 0; index < states.size(); ++index) {
-      if (indexes[index] != kNoNode) continue;
-      indexes[index] = narrow_cast(forest.nodes.size() + missing_states.size());
-      missing_states.push_back(states[index]);
-    }
-    for (AncestorNode* child = &forest.nodes[first_child];
-         const std::uint32_t request : parent_plan.get_request_indexes())
-      child++->parent_index = indexes[request];
-    if (!missing_states.empty()) parents = fetch_nodes(missing_states, forest);
+Ancestry::ParentLevel Ancestry::fetch_level(const AncestorRequest& request, AncestorForest& forest,
+                                            Buffer<std::uint32_t>& indexes) const {
+  const LookupPlan plan = list_distinct_states(request.states);
+  const std::span<const StateId> states = plan.get_requested_keys();
+  std::uint32_t node_index = narrow_cast(forest.nodes.size());
+  forest.resize_arrays(node_index + states.size(), forest.record_keys.size());
+  Buffer<RoundRange> ranges(states.size(), {});
+  indexes.resize(request.states.size());
+  for (std::size_t index = 0; index < indexes.size(); ++index) {
+    const std::uint32_t distinct_index = plan.get_request_indexes()[index];
+    ranges[distinct_index].include_range(request.ranges[index]);
+    indexes[index] = node_index + distinct_index;
   }
-  forest.nodes.push_back({kNoState, kRootBirth, kNoNode, narrow_cast(forest.records.size())});
-  return forest;
+  Buffer<SearchDepth> range_codes(ranges.size());
+  std::ranges::transform(ranges, range_codes.begin(),
+                         [&](RoundRange range) { return range.encode_range(range_length_count_); });
+
+  ParentLevel level{{{}, Buffer<RoundRange>(states.size())}, Buffer<std::uint32_t>(states.size())};
+  level.request.states.reserve(states.size());
+  const RoundRange* next_range = ranges.data();
+  lookup_.fetch_replies(
+      states, range_codes, [&](std::span<const StateId> run, CheckedLookup::ColumnReaders& readers) {
+        const FetchedState* reply = read_values<FetchedState>(readers[0], run.size()).data();
+        const std::size_t first_record = forest.record_keys.size();
+        std::size_t end_record = first_record;
+        std::size_t parent_count = level.request.states.size();
+        std::uint32_t index = node_index;
+        for (const RoundRange range :
+             std::span(std::exchange(next_range, next_range + run.size()), run.size())) {
+          const auto [birth, record_count] = *reply++;
+          forest.nodes[index] = {run[index - node_index], birth, index, get_low_bits(end_record)};
+          end_record += record_count;
+          level.request.ranges[parent_count] = range.get_parent_range(birth);
+          level.children[parent_count] = index++;
+          parent_count += static_cast<std::size_t>(range.needs_parent(birth));
+        }
+        node_index = index;
+        level.request.states.append(
+            read_values<StateId>(readers[1], parent_count - level.request.states.size()));
+        forest.resize_arrays(forest.nodes.size(), end_record);
+        forest.set_records(first_record, read_values<Record>(readers[2], end_record - first_record));
+      });
+  level.children.resize(level.request.states.size());
+  return level;
 }
 
-ForestSelection Ancestry::select_states(Buffer<StateId> output_states) const {
+ForestSelection Ancestry::select_states(AncestorRequest request) const {
   ForestSelection selection{shared_forest_};
   if (shared_forest_) {
-    selection.handles = convert_to_indexes(std::move(output_states));
+    selection.handles = convert_to_indexes(std::move(request.states));
   } else {
-    const LookupPlan plan = list_distinct_states(std::exchange(output_states, {}));
-    const std::uint32_t selected_count = narrow_cast(plan.get_requested_keys().size());
-    AncestorForest forest = fetch_forest(plan.get_requested_keys());
-    check_births(forest, 0, narrow_cast(forest.nodes.size() - 1));
-    check_depths(forest, 0, selected_count);
-    forest.has_distance.resize(has_distance_rule(rules_) ? selected_count : 0);
-    forest.mark_distances(rules_, 0, selected_count);
-    selection = {std::make_shared<AncestorForest>(std::move(forest)),
-                 Buffer<NodeHandle>(plan.get_request_indexes())};
+    AncestorForest forest;
+    // Usually enough for all levels.
+    forest.resize_arrays(request.states.size() * 5 / 4, rules_.is_empty() ? 0 : request.states.size() / 2);
+    forest.resize_arrays(0, 0);
+    ParentLevel level = fetch_level(request, forest, selection.handles);
+    request.states = {};
+    const std::uint32_t selected_count = narrow_cast(forest.nodes.size());
+    Buffer<std::uint32_t> indexes;
+    for (std::uint32_t distance = 1; !level.children.empty(); ++distance) {
+      if (distance > kMaxLineageDepth) reject_depth();
+      ParentLevel next_level = fetch_level(level.request, forest, indexes);
+      for (std::size_t index = 0; index < indexes.size(); ++index) {
+        AncestorNode& child = forest.nodes[level.children[index]];
+        child.parent_index = indexes[index];
+        check_birth(child.birth, forest.nodes[child.parent_index]);
+      }
+      level = std::move(next_level);
+    }
+    const std::uint32_t node_count = narrow_cast(forest.nodes.size());
+    forest.append_padding();
+    forest.record_rules.resize(rules_.is_empty() ? 0 : node_count);
+    forest.find_own_rules(0, node_count);
+    forest.inherit_rules(rules_, 0, selected_count);
+    selection.forest = std::make_shared<AncestorForest>(std::move(forest));
   }
-  selection.forest->add_marks(selection.handles);
+  selection.forest->add_marks(rules_, request.ranges, selection.handles);
   return selection;
 }
 

@@ -5,9 +5,15 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
+/// Output states, which may repeat, and the rounds in which each is read.
+struct AncestorRequest {
+  Buffer<StateId> states;
+  Buffer<RoundRange> ranges;
+};
+
 struct ForestSelection {
-  std::shared_ptr<const AncestorForest> forest;  ///< Has passed the checks of the lineage.
-  Buffer<NodeHandle> handles;                    ///< One for each selected state.
+  std::shared_ptr<const AncestorForest> forest;  ///< Each parent in it is older than its children.
+  Buffer<NodeHandle> handles;                    ///< One for each requested state.
 };
 
 /// Gives any rank the ancestors and the records of any output states.
@@ -19,20 +25,29 @@ class Ancestry {
   /// Of this rank's share.
   std::size_t get_memory_size() const { return memory_size_; }
 
-  /// Not collective.
-  ForestSelection select_states(Buffer<StateId> output_states) const;
+  /// Whether the ranges of a request have any effect.
+  bool uses_ranges() const { return !shared_forest_ || !rules_.is_empty(); }
+
+  /// Checks the births of the ancestors that it selects, and their number. Thread-safe, and not collective.
+  ForestSelection select_states(AncestorRequest request) const;
 
  private:
-  /// Fetches the distinct, ascending `first_states`, which become the first nodes, and then their ancestors
-  /// one level at a time, each of them once.
-  AncestorForest fetch_forest(std::span<const StateId> first_states) const;
+  /// The parents that the nodes of one level need.
+  struct ParentLevel {
+    AncestorRequest request;
+    Buffer<std::uint32_t> children;  ///< The index of each one's child.
+  };
 
-  /// Appends the nodes of such `states` to `forest`, and returns their parents.
-  Buffer<StateId> fetch_nodes(std::span<const StateId> states, AncestorForest& forest) const;
+  /// Appends a node for each distinct state of `request` to `forest`. Sets `indexes` to the node of each
+  /// state.
+  ParentLevel fetch_level(const AncestorRequest& request, AncestorForest& forest,
+                          Buffer<std::uint32_t>& indexes) const;
 
-  CheckedLookup::Message answer_request(std::span<const std::uint32_t> indexes) const;
+  CheckedLookup::Message answer_request(std::span<const std::uint32_t> indexes,
+                                        std::span<const SearchDepth> range_codes) const;
 
-  std::span<const RoundRule> rules_;
+  RuleIndex rules_;
+  std::uint32_t range_length_count_;  ///< For RoundRange::encode_range.
   std::size_t memory_size_;
   LocalCertificate certificate_;  ///< Empty if there is a `shared_forest_`.
   std::shared_ptr<const AncestorForest> shared_forest_;

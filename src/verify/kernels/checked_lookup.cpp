@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/varint.h"
 #include "shard/distributed_array.h"
 #include "verify/failure_propagation.h"
 
@@ -22,32 +23,35 @@ struct Envelope {
   std::uint64_t hash = 0;  ///< Of a reply and its request.
 };
 
-/// The size of the first column above a bit for `is_encoded`, both columns, and the hash.
+/// A varint for `is_encoded`, one with the size of each column, the columns, and the hash.
 Bytes write_message(Envelope envelope, Message message) {
+  std::array<std::byte, (CheckedLookup::kColumnCount + 1) * 2 * sizeof(std::uint64_t)> header;
+  std::byte* header_end = write_varint(envelope.is_encoded ? 1U : 0U, header.data());
+  std::size_t size = header.size() + sizeof envelope.hash;
   for (CheckedLookup::Column& column : message) {
     if (envelope.is_encoded && !column.bytes.empty())
       column.bytes = encode_records(column.bytes, column.word_count);
+    header_end = write_varint(column.bytes.size(), header_end);
+    size += column.bytes.size();
   }
-  const std::array<std::uint64_t, 2> words{2 * message[0].bytes.size() + (envelope.is_encoded ? 1 : 0),
-                                           envelope.hash};
   Bytes bytes;
-  bytes.reserve(sizeof words + message[0].bytes.size() + message[1].bytes.size());
-  bytes.append(std::as_bytes(std::span(words).first(1)));
+  bytes.reserve(size);
+  bytes.append({header.data(), header_end});
   for (const CheckedLookup::Column& column : message) bytes.append(column.bytes);
-  bytes.append(std::as_bytes(std::span(words).last(1)));
+  bytes.append(std::as_bytes(std::span(&envelope.hash, 1)));
   return bytes;
 }
 
 std::pair<Envelope, Message> read_message(ByteSpan bytes) {
   ByteReader reader(bytes);
-  const auto first_word = reader.read_value<std::uint64_t>();
-  const bool is_encoded = first_word % 2 == 1;
-  const auto read_column = [&](std::size_t size) {
-    const ByteSpan stored = reader.read_bytes(size);
-    return CheckedLookup::Column{is_encoded && size != 0 ? decode_records(stored) : Bytes(stored)};
-  };
-  Message message{read_column(first_word / 2)};
-  message[1] = read_column(reader.get_remaining().size() - sizeof(Envelope::hash));
+  const bool is_encoded = read_varint(reader) != 0;
+  std::array<std::uint64_t, CheckedLookup::kColumnCount> sizes;
+  for (std::uint64_t& size : sizes) size = read_varint(reader);
+  Message message;
+  for (std::size_t index = 0; index < sizes.size(); ++index) {
+    const ByteSpan stored = reader.read_bytes(sizes[index]);
+    message[index].bytes = is_encoded && !stored.empty() ? decode_records(stored) : Bytes(stored);
+  }
   return {Envelope{is_encoded, reader.read_value<std::uint64_t>()}, std::move(message)};
 }
 
@@ -106,11 +110,16 @@ Bytes CheckedLookup::answer_request(ByteSpan encoded) const {
 void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<const SearchDepth> arguments,
                                   ReplyReader read_replies) const {
   std::vector<std::pair<Rank, std::span<const StateId>>> runs;
-  std::vector<Message> messages(shard_.rank_count, {{{{}, kWordsPerId}, {{}, kWordsPerId}}});
+  std::vector<Message> messages(shard_.rank_count, {{{{}, kWordsPerId}, {{}, kWordsPerId}, {}}});
   for (std::size_t first = 0; first < states.size(); first += runs.back().second.size()) {
     const auto [owner, end_state] = find_owner_(states[first]);
+    // Doubling steps find the end of a long run in few reads, and that of a short one in adjacent ones.
     std::size_t end = first + 1;
-    while (end < states.size() && states[end] < end_state) ++end;
+    for (std::size_t step = 1; end < states.size() && states[end] < end_state;) {
+      const bool is_inside = end + step < states.size() && states[end + step] < end_state;
+      end += is_inside ? step + 1 : 1;
+      step = is_inside ? 2 * step : 1;
+    }
     runs.emplace_back(owner, states.subspan(first, end - first));
     messages[owner][0].bytes.append(std::as_bytes(runs.back().second));
     if (!arguments.empty())
@@ -128,16 +137,17 @@ void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<con
   if (!replies) fail_after_other_rank();
   encoded = std::move(*replies);
 
-  std::vector<std::array<ByteReader, 2>> readers;
+  std::vector<ColumnReaders> readers;
   for (Rank rank = 0; rank < messages.size(); ++rank) {
     Envelope envelope;
     if (!encoded[rank].empty())
       std::tie(envelope, messages[rank]) = read_message(std::exchange(encoded[rank], {}));
     if (request_hashes[rank] && envelope.hash != hash_message(messages[rank], *request_hashes[rank]))
       fail_check("a lookup returned other values than the owners of its states sent");
-    readers.push_back({ByteReader(messages[rank][0].bytes), ByteReader(messages[rank][1].bytes)});
+    const auto& [first, second, third] = messages[rank];
+    readers.push_back({ByteReader(first.bytes), ByteReader(second.bytes), ByteReader(third.bytes)});
   }
-  for (const auto& [owner, run] : runs) read_replies(run, readers[owner][0], readers[owner][1]);
+  for (const auto& [owner, run] : runs) read_replies(run, readers[owner]);
 }
 
 ColumnLookup::ColumnLookup(const Shard& shard, std::span<const StateId> values, Observer observe)
@@ -180,8 +190,8 @@ Buffer<StateId> ColumnLookup::fetch_values(std::span<const StateId> states,
   Bytes replies;
   replies.reserve(plan.get_requested_keys().size_bytes());
   lookup_.fetch_replies(plan.get_requested_keys(), minimums,
-                        [&](std::span<const StateId> run, ByteReader& reader, ByteReader& /*rest*/) {
-                          replies.append(reader.read_bytes(run.size_bytes()));
+                        [&](std::span<const StateId> run, CheckedLookup::ColumnReaders& readers) {
+                          replies.append(readers[0].read_bytes(run.size_bytes()));
                         });
   minimums = {};
   const auto distinct_values = std::move(replies).reinterpret_as<StateId>();

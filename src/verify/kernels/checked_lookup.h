@@ -33,13 +33,15 @@ class CheckedLookup {
     std::uint32_t word_count = 1;
   };
 
+  static constexpr std::size_t kColumnCount = 3;
   /// A request has states and their arguments. A reply has a record for each state, and any further ones.
-  using Message = std::array<Column, 2>;
+  using Message = std::array<Column, kColumnCount>;
+  using ColumnReaders = std::array<ByteReader, kColumnCount>;
   /// Gets the ascending indexes of states in their owner's arrays, and their arguments, if any. Has the
   /// requirements of CallHandler.
   using Answer = std::function<Message(std::span<const std::uint32_t>, std::span<const SearchDepth>)>;
-  /// Gets some states, and consumes their records from the readers of the two columns of a reply.
-  using ReplyReader = absl::FunctionRef<void(std::span<const StateId>, ByteReader&, ByteReader&)>;
+  /// Gets some states, and consumes their records from the readers of the columns of a reply.
+  using ReplyReader = absl::FunctionRef<void(std::span<const StateId>, ColumnReaders&)>;
 
   /// `ranges` are the states of this rank.
   CheckedLookup(const Shard& shard, std::function<OwnerRange(StateId)> find_owner,

@@ -24,6 +24,7 @@ class DistinctKeys {
   void add_key(Key key) {
     Bucket& bucket = buckets_[(key.lo >> 32) % kBucketCount];
     bucket.last_keys.push_back(key);
+    __builtin_prefetch(bucket.last_keys.end() + 8, /*rw=*/1);
     if (bucket.last_keys.size() == block_key_count_) end_block(bucket);
   }
 

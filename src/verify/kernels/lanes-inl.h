@@ -9,6 +9,8 @@
 #define DFAMIN_VERIFY_LANES_INL_H
 #endif
 
+#include <optional>
+
 #include "rows/packed_rows.h"
 #include "rows/row_sums-inl.h"
 
@@ -38,6 +40,12 @@ HWY_INLINE SymbolMask select_lanes(std::size_t count, TestLanes test_lanes) {
   return count == 0 ? 0 : mask & ~SymbolMask{0} >> (kSymbolsPerMask - count);
 }
 
+/// Removes the lowest of `lanes`, which are below `count`, and returns it. If there is none, returns the last
+/// lane.
+HWY_INLINE std::size_t take_lowest_lane(SymbolMask& lanes, std::size_t count) {
+  return std::countr_zero(std::exchange(lanes, lanes & (lanes - 1)) | SymbolMask{1} << (count - 1));
+}
+
 /// Returns the lanes below `count` at which `values` has `value`.
 HWY_INLINE SymbolMask match_value(const std::uint32_t* values, std::size_t count, std::uint32_t value) {
   return select_lanes(count, [=](std::size_t lane) HWY_ATTR {
@@ -62,6 +70,27 @@ HWY_INLINE void assign_lanes(SymbolMask lanes, std::size_t count, Value value, V
     simd::StoreU(simd::IfThenElse(is_selected, simd::Set(kTag, value), simd::LoadU(kTag, values + lane)),
                  kTag, values + lane);
   }
+}
+
+/// Calls `visit(lane, lanes)` once for each of `selected`, or for several `lanes` that have the target of
+/// `lane`. Equal targets are mostly adjacent, so others are not combined.
+template <typename Visit>
+HWY_INLINE void visit_targets(const std::uint32_t* targets, std::size_t count, SymbolMask selected,
+                              Visit visit) {
+  constexpr int kMaxSingleCount = 6;
+  if (std::popcount(selected) > kMaxSingleCount) {
+    const SymbolMask repeated =
+        selected >> 1 & select_lanes(count - 1, [=](std::size_t lane) HWY_ATTR {
+          return simd::Eq(simd::LoadU(kWordTag, targets + lane), simd::LoadU(kWordTag, targets + lane + 1));
+        });
+    while ((selected & repeated) != 0) {
+      const std::size_t lane = std::countr_zero(selected & repeated);
+      const SymbolMask lanes = selected & match_value(targets, count, targets[lane]);
+      visit(lane, lanes);
+      selected ^= lanes;
+    }
+  }
+  for (; selected != 0; selected &= selected - 1) visit(std::countr_zero(selected), std::nullopt);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE

@@ -17,6 +17,9 @@ struct LinearHash {
   LinearHash operator+(const LinearHash& other) const {
     return {{sums[0] + other.sums[0], sums[1] + other.sums[1], sums[2] + other.sums[2]}};
   }
+  LinearHash operator-(const LinearHash& other) const {
+    return {{sums[0] - other.sums[0], sums[1] - other.sums[1], sums[2] - other.sums[2]}};
+  }
   bool operator==(const LinearHash&) const = default;
 
   std::array<std::uint64_t, kSumCount> sums{};
@@ -51,14 +54,10 @@ class LinearHasher {
     return hash;
   }
 
-  /// Requires at most kMaxLaneCount `values`.
-  LinearHash hash_result(std::span<const std::uint64_t> values) const {
-    LinearHash hash;
-    for (std::size_t lane = 0; lane < values.size(); ++lane) {
-      hash = hash + hash_word(get_low_bits(values[lane]), coefficients_.result[lane][0]) +
-             hash_word(values[lane] >> 32, coefficients_.result[lane][1]);
-    }
-    return hash;
+  /// Returns the term of one lane of a result.
+  LinearHash hash_result(std::uint32_t lane, std::uint64_t value) const {
+    return hash_word(get_low_bits(value), coefficients_.result[lane][0]) +
+           hash_word(value >> 32, coefficients_.result[lane][1]);
   }
 
   /// Sets `hashes` to that of the label and the targets of each row of `table`.

@@ -4,86 +4,40 @@
 #define HWY_TARGET_INCLUDE "verify/kernels/row_walk.cpp"
 #include <hwy/foreach_target.h>
 
-#include "verify/kernels/lanes-inl.h"
+#include "verify/kernels/row_expander-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 
-/// Each level has at most half the rows of the one before.
-constexpr std::size_t kLevelCount = std::numeric_limits<std::uint16_t>::digits + 1;
 /// A window and its copies stay in the first-level cache.
-constexpr std::size_t kWindowValueCount = 2048;
-constexpr std::ptrdiff_t kPrefetchStepCount = 24;
+constexpr std::size_t kWindowValueCount = 4096;
 
-/// Expands rows, with `patch_values` in place of their patch targets. A local instance stays in registers.
-template <typename Value>
-class RowExpander {
- public:
-  RowExpander(const PackedRows& rows, const Value* patch_values)
-      : symbol_count_(rows.symbol_count),
-        symbols_(rows.patch_symbols.data()),
-        sets_(rows.symbol_sets.data()),
-        patch_values_(patch_values) {}
-
-  HWY_INLINE void prefetch_patches(const WalkStep& step) const {
-    __builtin_prefetch(symbols_ + step.first_patch);
-    __builtin_prefetch(patch_values_ + step.first_patch);
-  }
-
-  /// `reference` is the expanded reference of the row, or any row if it has none. Accesses up to kRowPadding
-  /// elements after both.
-  HWY_INLINE void expand_row(const WalkStep& step, const Value* reference, Value* values) const {
-    std::size_t patch = step.first_patch;
-    const std::size_t end_patch = patch + step.patch_count;
-    if (end_patch - patch == symbol_count_) return copy_row(patch_values_ + patch, values);
-    for (std::size_t symbol = 0; symbol < symbol_count_; symbol += simd::Lanes(kTag))
-      simd::StoreU(simd::LoadU(kTag, reference + symbol), kTag, values + symbol);
-    for (; patch < end_patch; ++patch) {
-      if (const std::size_t symbol = symbols_[patch]; symbol >= symbol_count_) {
-        const SymbolSet set = sets_[symbol - symbol_count_];
-        assign_lanes(set.mask, symbol_count_ - set.first_symbol, patch_values_[patch],
-                     values + set.first_symbol);
-      } else {
-        values[symbol] = patch_values_[patch];
-      }
-    }
-  }
-
-  HWY_INLINE void copy_row(const Value* source, Value* values) const {
-    std::copy_n(source, symbol_count_, values);
-  }
-
- private:
-  static constexpr auto kTag = kValueTag<Value>;
-
-  std::size_t symbol_count_;
-  const std::uint16_t* symbols_;
-  const SymbolSet* sets_;
-  const Value* patch_values_;
-};
-
-template <typename Value>
+/// Without labels, each row starts a cache line.
+template <bool kHasLabels, typename Value>
 HWY_INLINE void expand_windows(const RowWalk& walk, const Value* patch_values, WindowVisitor<Value> visit) {
   const PackedRows& rows = walk.get_rows();
-  const RowExpander expander(rows, patch_values);
-  const std::size_t row_size = 1 + rows.symbol_count;
+  const RowExpander expander(walk, patch_values);
+  const std::size_t row_size =
+      kHasLabels ? 1 + rows.symbol_count : (rows.symbol_count + kRowPadding - 1) / kRowPadding * kRowPadding;
   const std::size_t window_size = std::min(kWindowValueCount / row_size + 1, rows.get_row_count());
   Buffer<Value> table(window_size * row_size + kRowPadding, 0);
   Buffer<Value> kept_rows(kLevelCount * row_size + kRowPadding, 0);
   std::array<const Value*, kLevelCount> stack{kept_rows.data()};
-  const WalkStep* last_step = &walk.get_steps().back();
   for (std::span<const WalkStep> steps = walk.get_steps(); !steps.empty();) {
     const std::span<const WalkStep> window = steps.first(std::min(window_size, steps.size()));
     steps = steps.subspan(window.size());
     Value* values = table.data();
     for (const WalkStep& step : window) {
-      expander.prefetch_patches((&step)[std::min<std::ptrdiff_t>(kPrefetchStepCount, last_step - &step)]);
-      *values++ = step.label;
-      expander.expand_row(step, stack[step.reference_level], values);
+      if constexpr (kHasLabels) *values++ = step.label;
+      expander.expand_row(step, stack[step.reference_level], values, [](std::size_t, Value, Value) {});
       stack[step.level] = values;
-      values += rows.symbol_count;
+      values += kHasLabels ? rows.symbol_count : row_size;
     }
-    visit({window, {table.data(), values}, rows.symbol_count});
+    visit({window,
+           {table.data(), kHasLabels ? values : table.data()},
+           rows.symbol_count,
+           &table[kHasLabels ? 1 : 0],
+           row_size});
     for (std::size_t level = 0; level <= window.back().level; ++level) {
       Value* kept_row = &kept_rows[level * row_size];
       if (stack[level] != kept_row) expander.copy_row(std::exchange(stack[level], kept_row), kept_row);
@@ -93,11 +47,11 @@ HWY_INLINE void expand_windows(const RowWalk& walk, const Value* patch_values, W
 
 HWY_FLATTEN void expand_words(const RowWalk& walk, const std::uint32_t* patch_values,
                               WindowVisitor<std::uint32_t> visit) {
-  expand_windows(walk, patch_values, visit);
+  expand_windows</*kHasLabels=*/false>(walk, patch_values, visit);
 }
 
 HWY_FLATTEN void expand_ids(const RowWalk& walk, const StateId* patch_values, WindowVisitor<StateId> visit) {
-  expand_windows(walk, patch_values, visit);
+  expand_windows</*kHasLabels=*/true>(walk, patch_values, visit);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
@@ -109,7 +63,8 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 HWY_EXPORT(expand_words);
 HWY_EXPORT(expand_ids);
 
-RowWalk::RowWalk(const PackedRows& rows) : rows_(rows), steps_(rows.get_row_count()) {
+RowWalk::RowWalk(const PackedRows& rows) : rows_(rows), steps_(rows.get_row_count() + kPrefetchStepCount) {
+  std::fill_n(steps_.end() - kPrefetchStepCount, kPrefetchStepCount, WalkStep{});
   struct Subtree {
     std::uint32_t largest_child = 0;  ///< Its size above its row.
     std::uint16_t size = 1;

@@ -21,11 +21,13 @@ struct WalkStep {
 template <typename Value>
 struct RowWindow {
   /// kRowPadding elements after the targets are readable.
-  const Value* get_targets(std::size_t index) const { return &table[index * (1 + symbol_count) + 1]; }
+  const Value* get_targets(std::size_t index) const { return first_targets + index * row_stride; }
 
   std::span<const WalkStep> steps;
-  std::span<const Value> table;  ///< The label and the targets of each.
+  std::span<const Value> table;  ///< The label and the targets of each. Empty in RowWalk::visit_indexes.
   std::size_t symbol_count;
+  const Value* first_targets;
+  std::size_t row_stride;
 };
 
 template <typename Value>
@@ -35,6 +37,9 @@ using WindowVisitor = absl::FunctionRef<void(const RowWindow<Value>&)>;
 /// largest subtree of a row comes last, so only a logarithmic number of earlier rows is needed at any time.
 class RowWalk {
  public:
+  /// This many elements after the steps are readable, and name a row and a patch offset of the piece.
+  static constexpr std::size_t kPrefetchStepCount = 16;
+
   explicit RowWalk(const PackedRows& rows);
 
   // Both visit each row once, with the elements of their first argument in place of the patch targets.
@@ -42,7 +47,7 @@ class RowWalk {
   void visit_indexes(std::span<const std::uint32_t> patch_indexes, WindowVisitor<std::uint32_t> visit) const;
 
   const PackedRows& get_rows() const { return rows_; }
-  std::span<const WalkStep> get_steps() const { return steps_; }
+  std::span<const WalkStep> get_steps() const { return {steps_.data(), rows_.get_row_count()}; }
 
  private:
   const PackedRows& rows_;

@@ -11,7 +11,8 @@ namespace {
 bool has_room_for_copy(const Context& context, const LocalCertificate& certificate) {
   constexpr std::size_t kOtherBytesPerState = 36;
   return context.shard.memory.get_spare_bytes(kOtherBytesPerState * context.shard.local_state_count) >=
-         certificate.origins.size() * (sizeof(LocalCertificate::Origin) + sizeof(AncestorNode)) +
+         certificate.origins.size() *
+                 (sizeof(LocalCertificate::Origin) + sizeof(AncestorNode) + sizeof(RuleMask)) +
              2 * sizeof(Record) * certificate.get_record_count();
 }
 
@@ -43,11 +44,12 @@ std::shared_ptr<const AncestorForest> build_shared_forest(const Context& context
   if (sum_summaries(summaries, 0) > UINT32_MAX || sum_summaries(summaries, 1) != 0) return nullptr;
 
   const Buffer<std::uint32_t> offsets = find_record_offsets(context, certificate);
-  const std::span<const RoundRule> rules = context.task.quotient.rules;
+  const RuleIndex rules(context.task.quotient.rules);
   const std::shared_ptr<AncestorForest> forest = share_object<AncestorForest>(shard, [&] {
-    AncestorForest empty{Buffer<AncestorNode>(state_count + 1), Buffer<Record>(offsets.back()),
-                         Buffer<std::uint8_t>(has_distance_rule(rules) ? state_count : 0)};
-    empty.nodes.back() = {kNoState, kRootBirth, 0, offsets.back()};
+    AncestorForest empty;
+    empty.resize_arrays(state_count, offsets.back());
+    empty.record_rules.resize(rules.is_empty() ? 0 : state_count);
+    empty.append_padding();
     return empty;
   });
   const std::vector<Chunk>& ranges = context.layout.get_ranges();
@@ -61,7 +63,7 @@ std::shared_ptr<const AncestorForest> build_shared_forest(const Context& context
                               offset + (origin->first_record - first_record)};
     }
     if (origin->first_record != first_record)
-      std::ranges::copy(certificate.select_records(first_record), &forest->records[offset]);
+      forest->set_records(offset, certificate.select_records(first_record));
   }
   certificate = {};
 
@@ -70,10 +72,13 @@ std::shared_ptr<const AncestorForest> build_shared_forest(const Context& context
     for (const Chunk& range : ranges)
       visit(*forest, narrow_cast(range.first_state), narrow_cast(range.first_state + range.state_count));
   };
-  visit_ranges(check_births);
+  visit_ranges([&](AncestorForest& nodes, std::uint32_t first, std::uint32_t end) {
+    check_births(nodes, first, end);
+    nodes.find_own_rules(first, end);
+  });
   visit_ranges([&](AncestorForest& nodes, std::uint32_t first, std::uint32_t end) {
     check_depths(nodes, first, end);
-    nodes.mark_distances(rules, first, end);
+    nodes.inherit_rules(rules, first, end);
   });
   return forest;
 }

@@ -1,0 +1,127 @@
+#include "verify/kernels/row_hashes.h"
+
+#include "rows/row_digest.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "verify/kernels/row_hashes.cpp"
+#include <hwy/foreach_target.h>
+
+#include "verify/kernels/linear_hash-inl.h"
+#include "verify/kernels/row_expander-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
+
+struct HashTerms {
+  using Sum = LinearHash;
+
+  HWY_INLINE Sum sum_row(std::span<const StateId> targets) const {
+    return hash_targets(hasher, targets.data());
+  }
+  HWY_INLINE Sum get_change(std::size_t symbol, StateId old_target, StateId target) const {
+    return hasher.hash_change(symbol, old_target, target);
+  }
+
+  const LinearHasher& hasher;
+};
+
+struct ChecksumTerms {
+  using Sum = std::uint64_t;
+
+  static HWY_INLINE Sum sum_row(std::span<const StateId> targets) {
+    Sum sum = 0;
+    for (std::size_t symbol = 0; symbol < targets.size(); ++symbol)
+      sum += hash_transition(symbol, targets[symbol]);
+    return sum;
+  }
+  static HWY_INLINE Sum get_change(std::size_t symbol, StateId old_target, StateId target) {
+    return hash_transition(symbol, target) - hash_transition(symbol, old_target);
+  }
+};
+
+/// Has an expanded row for each level of a walk, and the sum of its `Terms`.
+template <typename Terms>
+class RowSummer {
+ public:
+  using Sum = typename Terms::Sum;
+
+  RowSummer(const RowWalk& walk, const StateId* patch_states, Terms terms)
+      : expander_(walk, patch_states),
+        terms_(terms),
+        symbol_count_(walk.get_rows().symbol_count),
+        row_stride_((symbol_count_ / kRowPadding + 2) * kRowPadding),
+        rows_(kLevelCount * row_stride_, 0) {
+    sums_.fill(terms_.sum_row({rows_.data(), symbol_count_}));
+  }
+
+  /// Requires the steps in order.
+  HWY_INLINE Sum sum_next_row(const WalkStep& step) {
+    StateId* targets = &rows_[step.level * row_stride_];
+    Sum sum = sums_[step.reference_level];
+    const auto add_change = [&](std::size_t symbol, StateId old_target, StateId target)
+                                HWY_ATTR { sum = sum + terms_.get_change(symbol, old_target, target); };
+    if (!expander_.expand_row(step, &rows_[step.reference_level * row_stride_], targets, add_change))
+      sum = terms_.sum_row({targets, symbol_count_});
+    return sums_[step.level] = sum;
+  }
+
+ private:
+  RowExpander<StateId> expander_;
+  Terms terms_;
+  std::size_t symbol_count_;
+  std::size_t row_stride_;  ///< A multiple of a cache line.
+  Buffer<StateId> rows_;
+  std::array<Sum, kLevelCount> sums_;
+};
+
+template <bool kHasChecksum>
+HWY_INLINE std::uint64_t sum_rows(const RowWalk& walk, StateId first_state, const StateId* patch_states,
+                                  const LinearHasher& hasher, LinearHash* hashes) {
+  RowSummer<HashTerms> hash_summer(walk, patch_states, {hasher});
+  RowSummer<ChecksumTerms> checksum_summer(walk, walk.get_rows().patch_targets.data(), {});
+  std::uint64_t checksum = 0;
+  for (const WalkStep& step : walk.get_steps()) {
+    __builtin_prefetch(&hashes[(&step)[RowWalk::kPrefetchStepCount].row], /*rw=*/1);
+    hashes[step.row] = hasher.hash_label(step.label) + hash_summer.sum_next_row(step);
+    if constexpr (kHasChecksum) {
+      checksum += get_checksum_factor(first_state + step.row) *
+                  (hash_label(step.label) + checksum_summer.sum_next_row(step));
+    }
+  }
+  return checksum;
+}
+
+HWY_FLATTEN void sum_hashes(const RowWalk& walk, const StateId* patch_states, const LinearHasher& hasher,
+                            LinearHash* hashes) {
+  sum_rows</*kHasChecksum=*/false>(walk, 0, patch_states, hasher, hashes);
+}
+
+HWY_FLATTEN std::uint64_t sum_hashes_and_checksum(const RowWalk& walk, StateId first_state,
+                                                  const StateId* patch_states, const LinearHasher& hasher,
+                                                  LinearHash* hashes) {
+  return sum_rows</*kHasChecksum=*/true>(walk, first_state, patch_states, hasher, hashes);
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+
+HWY_EXPORT(sum_hashes);
+HWY_EXPORT(sum_hashes_and_checksum);
+
+void hash_rows(const RowWalk& walk, std::span<const StateId> patch_states, const LinearHasher& hasher,
+               std::span<LinearHash> hashes) {
+  HWY_DYNAMIC_DISPATCH(sum_hashes)(walk, patch_states.data(), hasher, hashes.data());
+}
+
+std::uint64_t hash_and_checksum_rows(const RowWalk& walk, StateId first_state,
+                                     std::span<const StateId> patch_states, const LinearHasher& hasher,
+                                     std::span<LinearHash> hashes) {
+  return HWY_DYNAMIC_DISPATCH(sum_hashes_and_checksum)(walk, first_state, patch_states.data(), hasher,
+                                                       hashes.data());
+}
+
+}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
+#endif
