@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/buffer.h"
+#include "base/narrowing.h"
 
 namespace dfamin {
 
@@ -34,9 +35,6 @@ constexpr IdWidth get_id_width(StateNumber state_count, IdWidth min_width = IdWi
 /// Greater than every state and every state count. Releases before 0.5.0 read only its low 32 bits.
 inline constexpr StateNumber kStateNumberLimit = 2 * get_max_state_count(IdWidth::k64) - 1;
 inline constexpr std::uint32_t kMaxSymbolCount = 4096;
-
-/// Throws std::overflow_error.
-[[noreturn, gnu::cold]] void throw_narrowing_error(std::uint64_t value, std::uint64_t max_value);
 
 /// The header fields that all parts of an automaton share.
 struct Shape {

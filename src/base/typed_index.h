@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/buffer.h"
+#include "base/narrowing.h"
 #include "base/packed_integer.h"
 
 namespace dfamin {
@@ -24,6 +25,7 @@ class TypedIndex {
   TypedIndex() = default;
   constexpr explicit TypedIndex(std::integral auto value) : value_(static_cast<Integer>(value)) {
     assert(std::in_range<Integer>(value));
+    assert(sizeof(value) <= sizeof(Integer) || !overflows_32_bits(value));
   }
   constexpr explicit TypedIndex(PackedUint64 value) : TypedIndex(std::uint64_t{value}) {}
 

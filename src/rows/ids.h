@@ -50,6 +50,13 @@ inline constexpr std::size_t kWordsPerId = kIdWidth == IdWidth::k64 ? 2 : 1;
 using DenseRows = BasicDenseRows<StateId>;
 using Automaton = BasicAutomaton<StateId>;
 
+/// Whether narrow_cast accepts `value` as a std::uint32_t.
+constexpr bool fits_32_bits(auto value) {
+  if constexpr (kIdWidth == IdWidth::k64 && sizeof(value) == sizeof(std::uint64_t))
+    return !overflows_32_bits(static_cast<std::uint64_t>(value));
+  return std::in_range<std::uint32_t>(+value);
+}
+
 /// Converts a `value` that must fit `Integer`. Throws std::overflow_error otherwise, except in a release
 /// build with 32-bit IDs, where no ID is too large.
 template <typename Integer = std::uint32_t>
@@ -59,7 +66,8 @@ constexpr Integer narrow_cast(auto value) {
 #else
   constexpr bool kIsChecked = true;
 #endif
-  if (kIsChecked && !std::in_range<Integer>(+value)) [[unlikely]]
+  constexpr bool kHas32Bits = std::same_as<Integer, std::uint32_t>;
+  if (kIsChecked && !(kHas32Bits ? fits_32_bits(value) : std::in_range<Integer>(+value))) [[unlikely]]
     throw_narrowing_error(value, std::numeric_limits<Integer>::max());
   return static_cast<Integer>(value);
 }

@@ -49,7 +49,7 @@ Bytes convert_table(const Shape& shape, std::span<const StateId> table) {
   for (; !table.empty(); table = table.subspan(row_words)) {
     append_value(narrow_cast<Label>(table[0]));
     for (const StateId target : table.subspan(1, shape.symbol_count))
-      width == IdWidth::k32 ? append_value(narrow_cast(target)) : append_value(std::uint64_t{target});
+      width == IdWidth::k32 ? append_value(get_low_bits(target)) : append_value(std::uint64_t{target});
   }
   return bytes;
 }

@@ -14,7 +14,7 @@ namespace {
 
 /// With 32 bits a state if those suffice, so that both ID widths decode the pieces of a small automaton.
 Bytes encode_states(std::span<const StateId> states) {
-  if (kWordsPerId > 1 && !states.empty() && get_id_width(std::ranges::max(states) + 1) == IdWidth::k64)
+  if (kWordsPerId > 1 && !states.empty() && !has_32_bit_states(std::ranges::max(states) + 1))
     return encode_records(states, RecordCoding::kStable);
   Buffer<std::uint32_t> storage;
   return encode_records(view_as_indexes(states, storage), RecordCoding::kStable);

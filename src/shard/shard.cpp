@@ -11,7 +11,7 @@ Shard::Shard(const RankEnvironment& environment)
       rank_count(communicator.get_rank_count()),
       chunk_bits(placement.get_chunk_bits()) {
   // In shared memory, a state is also a 32-bit index of an array.
-  if (get_id_width(shape.state_count) == IdWidth::k64) profile.shares_memory = false;
+  if (!has_32_bit_states(shape.state_count)) profile.shares_memory = false;
   for (std::uint32_t chunk = 0; chunk < placement.get_chunk_count(); ++chunk) {
     const StateId first_state = to_id(placement.get_first_state(chunk));
     if (placement.locate_state(first_state).rank != rank) continue;

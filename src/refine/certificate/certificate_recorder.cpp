@@ -25,7 +25,7 @@ void CertificateRecorder::encode_column(RecordColumn column, PendingColumn pendi
   Buffer<KeyedValue> run;
   for (const auto* key = pending.keys.begin(); key != pending.keys.end(); run.clear()) {
     const StateId first_block = key->get_high();
-    for (; key != pending.keys.end() && std::in_range<std::uint32_t>(key->get_high() - first_block); ++key) {
+    for (; key != pending.keys.end() && fits_32_bits(key->get_high() - first_block); ++key) {
       const std::uint32_t offset = narrow_cast(key->get_high() - first_block);
       if (!run.empty() && run.back().key == offset) continue;
       if (run.size() == kMaxRunLength) break;

@@ -1,6 +1,8 @@
-#include "automaton/types.h"
+#include "base/narrowing.h"
 
 #include <fmt/core.h>
+
+#include <stdexcept>
 
 namespace dfamin {
 
