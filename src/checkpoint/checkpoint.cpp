@@ -19,7 +19,8 @@ void visit_fields(auto& checkpoint, auto visit) {
   visit_each(checkpoint.input.shape, checkpoint.input.rows, checkpoint.input_checksum, progress.phase,
              progress.round, progress.block_count, progress.numbering_digest, checkpoint.log,
              checkpoint.log_indexes, checkpoint.block_counts, checkpoint.next_jump_check_round,
-             checkpoint.sweep_schedule, checkpoint.vote_history);
+             checkpoint.sweep_schedule, checkpoint.vote_history, checkpoint.regions.weights,
+             checkpoint.regions.states);
   auto& renumbering = checkpoint.renumbering;
   visit_each(renumbering.stage, renumbering.user_input.shape, renumbering.user_input.rows,
              renumbering.user_input_checksum, renumbering.user_states, renumbering.internal_output.shape,

@@ -65,11 +65,18 @@ struct SweepSchedule {
   std::uint32_t failed_hash_count = 0;  ///< The path hashes since the last one that gained.
   std::uint32_t closure_pause_end = 0;  ///< A round.
   std::uint32_t first_index_round = 0;
+  std::uint64_t plain_round = 0;    ///< The round after the last wide closure. It has no closure.
   std::uint64_t value_count = 0;    ///< The values that all closures have raised.
   std::uint64_t change_count = 0;   ///< The states that all sweep rounds have renumbered.
   std::uint64_t touched_count = 0;  ///< The states that they have touched.
   /// The values that path hashes have computed, less an allowance for the blocks of their rounds.
   std::uint64_t wasted_value_count = 0;
+};
+
+/// What a recovery would otherwise compute again. A function of the input alone.
+struct StoredRegions {
+  Bytes weights;   ///< The encoded weight of each region. Empty if nothing is stored.
+  Dataset states;  ///< The RegionRecord of each state.
 };
 
 /// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.
@@ -89,6 +96,7 @@ struct Checkpoint {
   std::uint32_t next_jump_check_round = 0;  ///< A function of the input alone.
   JumpProgress jump_progress;
   SweepSchedule sweep_schedule;
+  StoredRegions regions;
   Bytes vote_history;  ///< The symbols that the next path hashes choose from. A function of the input alone.
   Quotient quotient;   ///< Filled in as the phases finish.
   std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.

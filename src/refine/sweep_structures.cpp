@@ -44,9 +44,20 @@ SpanningForest SweepStructures::build_spanning_forest() {
 }
 
 Regions SweepStructures::build_regions() {
-  std::optional<RegionForest> forest = std::exchange(forest_, std::nullopt);
-  if (!forest) return {context_.shard, get_graph(), context_.options.regions};
-  return {context_.shard, get_graph(), context_.options.regions, *std::move(forest)};
+  const Shard& shard = context_.shard;
+  const RegionOptions& options = context_.options.regions;
+  const bool is_stored = !context_.checkpoint.regions.weights.empty();
+  Regions regions = is_stored ? load_regions(context_, get_graph())
+                    : forest_ ? Regions(shard, get_graph(), options, *std::exchange(forest_, std::nullopt))
+                              : Regions(shard, get_graph(), options);
+  if (!is_stored && shard.profile.is_resumable) region_writer_.emplace(context_, regions);
+  shard.report_step({"preparing the rounds"});
+  return regions;
+}
+
+void SweepStructures::finish_storing_regions() {
+  if (region_writer_) region_writer_->finish_writing();
+  region_writer_.reset();
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

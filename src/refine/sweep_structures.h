@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "refine/closure/regions.h"
+#include "refine/closure/region_store.h"
 #include "refine/context.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -25,7 +25,11 @@ class SweepStructures {
   /// The same pointer jumping serves build_regions.
   SpanningForest build_spanning_forest();
 
+  /// Loads the regions of the checkpoint if it has any. Otherwise a resumable job starts to store them.
   Regions build_regions();
+
+  /// Adds to the checkpoint the regions that build_regions has started to store, if there are any.
+  void finish_storing_regions();
 
   void release_memory() {
     forest_.reset();
@@ -40,6 +44,7 @@ class SweepStructures {
   std::optional<bool> has_locality_;
   std::optional<SweepGraph> graph_;
   std::optional<RegionForest> forest_;
+  std::optional<RegionWriter> region_writer_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -11,7 +11,8 @@ constexpr std::uint32_t kSymbolCount = 16;
 
 /// Runs rounds of constant size. Each constructs its schedule from the checkpoint, as after a recovery.
 struct ScheduleRun {
-  ScheduleRun(std::uint32_t round_count, std::uint64_t hash_block_count, auto add_votes) {
+  ScheduleRun(std::uint32_t round_count, std::uint64_t hash_block_count, auto add_votes,
+              std::uint64_t raised_count = 10) {
     Checkpoint checkpoint;
     for (std::uint32_t round = 0; round < round_count; ++round) {
       RuleSchedule schedule(checkpoint, /*state_count=*/1000);
@@ -22,13 +23,16 @@ struct ScheduleRun {
       SymbolVotes votes(kSymbolCount);
       if (schedule.needs_votes()) add_votes(round, schedule.get_ranking(), votes);
       const std::uint64_t new_block_count = is_hash ? hash_block_count : 10;
-      schedule.finish_round({new_block_count, 10, 10}, votes);
+      const bool is_closure = rule && !is_hash;
+      predictions += schedule.expects_closure(is_closure ? raised_count : 0) ? 'C' : '?';
+      schedule.finish_round({new_block_count, raised_count, is_closure ? raised_count : 0}, votes);
       checkpoint.block_counts.push_back(checkpoint.progress.block_count += new_block_count);
       ++checkpoint.progress.round;
     }
   }
 
   std::string kinds;            ///< By round: a closure, a hash or neither.
+  std::string predictions;      ///< By round: whether it expects a closure in the next one.
   std::vector<PathLane> lanes;  ///< Of the last hash.
 };
 
@@ -42,6 +46,15 @@ TEST(RuleScheduleTest, HashesOnOneSymbolOfEachCounter) {
   });
   EXPECT_EQ(run.kinds, "-CCCHCCHCCHCCH");
   EXPECT_THAT(run.lanes, ElementsAre(PathLane{2, 0}, PathLane{7, 1}));
+}
+
+TEST(RuleScheduleTest, SkipsTheClosureAfterAWideOne) {
+  const ScheduleRun run(
+      10, /*hash_block_count=*/100,
+      [](std::uint32_t, Ranking ranking, SymbolVotes& votes) { votes.add_vote(0, 1, 1, ranking); },
+      /*raised_count=*/501);
+  EXPECT_EQ(run.kinds, "-C-CHC-HC-");
+  EXPECT_EQ(run.predictions, "C?C?C??C??");
 }
 
 TEST(RuleScheduleTest, PausesClosuresUntilAWordRepeats) {

@@ -84,8 +84,8 @@ class PassRunner {
         flags_(flags),
         earlier_values_(layout_.get_unit_count()) {}
 
-  /// Collective.
-  void run_passes(UnitExchange& sources) {
+  /// Collective. Returns the result of Closure::solve_equation.
+  std::uint64_t run_passes(UnitExchange& sources) {
     UnitExchange results = index_.start_exchange();
     for (unsigned pass = 0; pass <= kMaxHopCount; ++pass) {
       UnitExchange& incoming = pass % 2 == 0 ? sources : results;
@@ -95,9 +95,9 @@ class PassRunner {
                            [&](std::uint32_t unit, const Region& region) {
                              hop_count += solve_region(unit, region, pass, incoming, outgoing);
                            });
-      hop_count = outgoing.finish_sending(hop_count);
+      const auto [total_hop_count, total_raised_count] = outgoing.finish_sending({hop_count, raised_count_});
       receive_results(outgoing);
-      if (hop_count == 0) return;
+      if (total_hop_count == 0) return total_raised_count;
     }
     throw CorruptDataError("a closure value has outlived the radius of its source");
   }
@@ -163,6 +163,7 @@ class PassRunner {
       ValueRecord* end = records_.data();
       for (; *node < run.get_member_end(); ++node)
         *end++ = ValueRecord::split_value(*node - run.first_node, values_[*node]);
+      raised_count_ += end - records_.data();
       hops_.clear();
       for (; *node < run.get_end(); ++node) {
         *end++ = ValueRecord::split_value(*node - run.first_node, values_[*node]);
@@ -211,6 +212,7 @@ class PassRunner {
   /// By unit: the `values_` after its last pass. They keep the next one from sending dominated values.
   std::vector<StoredBuffer<ClosureValue>> earlier_values_;
 
+  std::uint64_t raised_count_ = 0;  ///< The members that the passes of this rank have raised.
   Propagator propagator_;
   Buffer<ClosureValue> values_;  ///< By node of the current region.
 
@@ -232,11 +234,11 @@ void Closure::send_sources_with(Outbox<std::byte>& messages, MessageExchange exc
   has_sent_sources_ = true;
 }
 
-void Closure::solve_equation() {
+std::uint64_t Closure::solve_equation() {
   index_.shard.report_step({"solving a closure"});
-  if (!has_sent_sources_ && sources_.finish_sending(send_sources()) == 0) return;
+  if (!has_sent_sources_ && sources_.finish_sending({send_sources()})[0] == 0) return 0;
   for (std::uint8_t& flags : flags_) flags |= (flags & kIsAlone) * (kIsKnownAlone / kIsAlone);
-  PassRunner(index_, values_, flags_).run_passes(sources_);
+  return PassRunner(index_, values_, flags_).run_passes(sources_);
 }
 
 std::uint64_t Closure::send_sources() {

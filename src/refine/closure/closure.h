@@ -19,8 +19,9 @@ class Closure {
   void send_sources_with(Outbox<std::byte>& messages, MessageExchange exchange_messages);
 
   /// Collective: at most three exchanges if the sources have traveled, and more if memory is short. Replaces
-  /// `values` by the solution, and sets kHasRisen where that differs from the source.
-  void solve_equation();
+  /// `values` by the solution, and sets kHasRisen where that differs from the source. Returns how often the
+  /// regions of all ranks have raised one of their members, which does not depend on the ranks.
+  std::uint64_t solve_equation();
 
  private:
   /// Returns the number of records.

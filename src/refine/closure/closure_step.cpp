@@ -48,22 +48,18 @@ std::span<ClosureValue> write_sources(SweepStates& states) {
 ClosureStep::ClosureStep(Regions& regions, SweepStates& states)
     : states_(states), closure_(regions, write_sources(states), states.flags) {}
 
-LocalCount ClosureStep::run_step(CertificateRecorder& recorder) {
+std::uint64_t ClosureStep::run_step(CertificateRecorder& recorder) {
   recorder.start_round(JumpRule::kDistance);
   for_each_source(states_, [&](LocalIndex index) {
     if ((states_.flags[index] & kIsDuplicate) != 0) return;
     recorder.add_record(RecordKind::kSource, states_.blocks[index], widen_value(states_.values[index]));
   });
-  closure_.solve_equation();
-  LocalCount risen_count = 0;
+  const std::uint64_t raised_count = closure_.solve_equation();
   for_each_selected(
       states_.flags.size(),
       [flags = states_.flags.data()](std::size_t index) { return (flags[index] & kHasRisen) != 0; },
-      [&](LocalIndex index) {
-        recorder.stage_value(index, widen_value(states_.values[index]));
-        ++risen_count;
-      });
-  return risen_count;
+      [&](LocalIndex index) { recorder.stage_value(index, widen_value(states_.values[index])); });
+  return raised_count;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

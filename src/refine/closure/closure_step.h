@@ -18,8 +18,8 @@ class ClosureStep {
   }
 
   /// Collective. Sets `states.values` and kHasRisen, and gives `recorder` the round's records. Returns the
-  /// number of local states whose values rose.
-  LocalCount run_step(CertificateRecorder& recorder);
+  /// result of Closure::solve_equation.
+  std::uint64_t run_step(CertificateRecorder& recorder);
 
  private:
   SweepStates& states_;

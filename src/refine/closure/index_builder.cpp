@@ -255,7 +255,7 @@ void build_units(const SweepGraph& graph, Buffer<RegionId> regions, RegionIndex&
       index.add_unit(builder.build_slice(unit));
   }
   const bool is_short = index.buffer_bytes < kSourceBytesPerState * index.shard.local_state_count;
-  index.buffers_all_sources = exchange.finish_sending(is_short ? 1 : 0) == 0;
+  index.buffers_all_sources = exchange.finish_sending({is_short ? 1U : 0U})[0] == 0;
   RegionBuilder builder(layout);
   for (std::uint32_t unit = layout.get_slices_per_rank(); unit < layout.get_unit_count(); ++unit)
     index.add_unit(builder.build_region(exchange, unit));

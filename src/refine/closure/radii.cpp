@@ -36,7 +36,7 @@ class RadiusSearch {
                              if (hop_count < kMaxHopCount)
                                node_radii_[unit] = store_.store_values(std::move(radii));
                            });
-      const bool is_last_pass = results.finish_sending(packet_count) == 0 || hop_count == kMaxHopCount;
+      const bool is_last_pass = results.finish_sending({packet_count})[0] == 0 || hop_count == kMaxHopCount;
       Buffer<Radius> increments(radii_.size(), 0);
       index_.visit_slices([&](std::uint32_t unit) { return results.has_packets(unit); },
                           [&](std::uint32_t unit, const Slice& slice) {

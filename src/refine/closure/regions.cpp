@@ -44,9 +44,32 @@ Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOption
     : weight_exponents_(std::move(forest.weight_exponents)) {
   shard.report_step({"cutting regions"});
   const RegionCuts cuts(shard, forest.positions, forest.edge_counts, options);
+  region_weights_.append(cuts.get_weights());
   Buffer<RegionId> regions =
       cuts.find_regions(std::exchange(forest.positions, {}), std::exchange(forest.edge_counts, {}));
+  build_index(shard, graph, options, std::move(regions));
+  shard.report_step({"computing radii"});
+  radii_ = compute_radii(*index_);
+}
 
+Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+                 Buffer<std::uint32_t> region_weights, Buffer<RegionRecord> records)
+    : region_weights_(std::move(region_weights)), radii_(records.size()), weight_exponents_(records.size()) {
+  Buffer<RegionId> regions(records.size());
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const RegionRecord record = records[index];
+    if (record.region_number > region_weights_.size())
+      throw CorruptDataError("a stored region_number exceeds the number of regions");
+    regions[index] = record.region_number - 1;
+    radii_[index] = record.radius;
+    weight_exponents_[index] = static_cast<std::uint8_t>(record.weight_exponent);
+  }
+  records = {};
+  build_index(shard, graph, options, std::move(regions));
+}
+
+void Regions::build_index(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+                          Buffer<RegionId> regions) {
   shard.report_step({"building regions"});
   const std::uint64_t spare_bytes = shard.memory.get_spare_bytes(
       kRoundPeakBytesPerState * shard.local_state_count +
@@ -55,13 +78,22 @@ Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOption
   const std::uint64_t buffer_bytes =
       std::max({spare_bytes / kBufferCount, kMinBufferBytesPerState * shard.local_state_count,
                 std::uint64_t{options.min_buffer_bytes}});
-  index_ = std::make_unique<RegionIndex>(shard, RegionLayout(shard, cuts.get_weights(), options), spare_bytes,
+  index_ = std::make_unique<RegionIndex>(shard, RegionLayout(shard, region_weights_, options), spare_bytes,
                                          buffer_bytes);
   build_units(graph, std::move(regions), *index_);
+}
 
-  shard.report_step({"computing radii"});
-  radii_ = compute_radii(*index_);
-  shard.report_step({"preparing the rounds"});
+Buffer<RegionRecord> Regions::list_records() const {
+  Buffer<RegionRecord> records(radii_.size());
+  for (std::size_t index = 0; index < records.size(); ++index)
+    records[index] = {0, radii_[index], weight_exponents_[index]};
+  index_->visit_slices(kSelectAllUnits, [&](std::uint32_t /*unit*/, const Slice& slice) {
+    for (const NodeRun& run : slice.runs) {
+      for (const LocalIndex state : slice.states.subspan(run.first_node, run.member_count))
+        records[state].region_number = run.peer + 1;
+    }
+  });
+  return records;
 }
 
 Regions::Regions(Regions&&) noexcept = default;

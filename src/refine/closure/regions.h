@@ -36,12 +36,23 @@ struct RegionForest {
 RegionForest build_region_forest(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
                                  ParentScope scope);
 
+/// What a state's owner needs to build the Regions again, on any ranks.
+struct RegionRecord {
+  std::uint32_t region_number = 0;  ///< 1 + the RegionId of which the state is a member, or 0.
+  Radius radius = 0;
+  std::uint16_t weight_exponent = 0;
+};
+
 /// The arrays are indexed by LocalIndex.
 class Regions {
  public:
   /// Collective. Keeps a reference to `shard` only. The rows of unreachable states take part like any other.
   Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options);
   Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options, RegionForest forest);
+  /// Takes two exchanges. Requires the results of get_region_weights and list_records, and throws
+  /// CorruptDataError if a record names no region.
+  Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+          Buffer<std::uint32_t> region_weights, Buffer<RegionRecord> records);
   Regions(Regions&&) noexcept;
   ~Regions();
 
@@ -50,12 +61,20 @@ class Regions {
   /// The weight of a state is 2 to this power: about 1 + its predecessors / (4 * their mean).
   std::span<const std::uint8_t> get_weight_exponents() const { return weight_exponents_; }
 
+  /// See RegionCuts::get_weights.
+  std::span<const std::uint32_t> get_region_weights() const { return region_weights_; }
+  Buffer<RegionRecord> list_records() const;
+
   /// For closure/closure.h.
   RegionIndex& get_index() { return *index_; }
 
  private:
-  std::unique_ptr<RegionIndex> index_;
+  /// `regions` has the RegionId of each state.
+  void build_index(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
+                   Buffer<std::uint32_t> regions);
 
+  std::unique_ptr<RegionIndex> index_;
+  Buffer<std::uint32_t> region_weights_;
   Buffer<Radius> radii_;
   Buffer<std::uint8_t> weight_exponents_;
 };

@@ -5,7 +5,7 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-enum SummaryIndex : std::size_t { kUnfinishedIndex, kCountIndex };
+enum SummaryIndex : std::size_t { kUnfinishedIndex, kFirstCountIndex };
 
 }  // namespace
 
@@ -26,10 +26,11 @@ void UnitExchange::send_bytes(UnitAddress address, std::uint32_t key, ByteSpan b
   outbox_bytes_ += end - header.data() + bytes.size();
 }
 
-std::uint64_t UnitExchange::finish_sending(std::uint64_t count) {
+UnitExchange::Counts UnitExchange::finish_sending(const Counts& counts) {
   while (true) {
-    const std::vector<Summary> summaries = exchange_packets({0, count});
-    if (sum_summaries(summaries, kUnfinishedIndex) == 0) return sum_summaries(summaries, kCountIndex);
+    const std::vector<Summary> summaries = exchange_packets({0, counts[0], counts[1]});
+    if (sum_summaries(summaries, kUnfinishedIndex) == 0)
+      return {sum_summaries(summaries, kFirstCountIndex), sum_summaries(summaries, kFirstCountIndex + 1)};
   }
 }
 

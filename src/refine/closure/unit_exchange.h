@@ -21,8 +21,10 @@ class UnitExchange {
     send_bytes(address, key, encode_records(records));
   }
 
-  /// Collective. Returns the sum of `count` over all ranks.
-  std::uint64_t finish_sending(std::uint64_t count = 0);
+  using Counts = std::array<std::uint64_t, 2>;
+
+  /// Collective. Returns the sums of `counts` over all ranks.
+  Counts finish_sending(const Counts& counts = {});
 
   /// Collective. In place of finish_sending: adds all packets of `send_packets()`, however many, to
   /// `messages` for the duration of `exchange_messages(messages)`.

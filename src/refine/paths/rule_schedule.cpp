@@ -13,6 +13,7 @@ constexpr std::uint32_t kFailuresPerPause = 2;
 /// Each further pause doubles these two.
 constexpr std::uint32_t kFirstPauseLength = 12;
 constexpr std::uint32_t kFirstMatchCount = 3;
+constexpr std::uint64_t kStatesPerWideValue = 2;
 /// A round is narrow if it creates so few blocks that every rank can get a list of their parents.
 constexpr std::uint64_t kStatesPerNarrowBlock = 1024;
 constexpr std::uint64_t kMinNarrowBlockCount = 4;
@@ -39,7 +40,7 @@ std::vector<PathLane> RuleSchedule::choose_lanes() const {
 std::optional<RoundRule> RuleSchedule::choose_rule() const {
   if (std::vector<PathLane> lanes = choose_lanes(); !lanes.empty())
     return RoundRule{get_round(), JumpRule::kPathHash, std::move(lanes)};
-  if (get_round() == 0 || is_paused() || !allows_values()) return std::nullopt;
+  if (get_round() == schedule_.plain_round || is_paused() || !allows_values()) return std::nullopt;
   return RoundRule{get_round(), JumpRule::kDistance, {}};
 }
 
@@ -48,8 +49,14 @@ bool RuleSchedule::allows_values() const {
   return schedule_.value_count <= 2 * (state_count_ + schedule_.change_count);
 }
 
-bool RuleSchedule::expects_closure() const {
-  if (!allows_values()) return false;
+// The new blocks of a wide closure lie along the chains that it has passed. As sources, they would raise the
+// same states again, and hide the few blocks that have split for another reason.
+bool RuleSchedule::is_wide(std::uint64_t raised_count) const {
+  return raised_count > state_count_ / kStatesPerWideValue;
+}
+
+bool RuleSchedule::expects_closure(std::uint64_t raised_count) const {
+  if (!allows_values() || is_wide(raised_count)) return false;
   return !choose_lanes().empty() ||
          (!is_paused() && get_round() + 1 < std::max(schedule_.next_path_hash_round, kFirstHashRound));
 }
@@ -85,7 +92,8 @@ bool RuleSchedule::needs_votes() const {
 
 void RuleSchedule::finish_round(const RoundOutcome& outcome, const SymbolVotes& votes) {
   schedule_.change_count += outcome.change_count;
-  schedule_.value_count += outcome.risen_count;
+  schedule_.value_count += outcome.raised_count;
+  if (is_wide(outcome.raised_count)) schedule_.plain_round = get_round() + 1;
   if (!choose_lanes().empty()) {
     finish_path_hash(outcome.new_block_count);
   } else if (needs_votes()) {

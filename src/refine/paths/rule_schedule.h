@@ -10,7 +10,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 struct RoundOutcome {
   std::uint64_t new_block_count = 0;
   std::uint64_t change_count = 0;  ///< The states that it has renumbered.
-  std::uint64_t risen_count = 0;   ///< The values that its closure has raised.
+  std::uint64_t raised_count = 0;  ///< The result of its Closure::solve_equation.
 };
 
 /// Plans the round `checkpoint.progress.round`. All its state is in `checkpoint`, and depends on the input
@@ -24,8 +24,9 @@ class RuleSchedule {
   /// Returns nothing for a plain round.
   std::optional<RoundRule> choose_rule() const;
 
-  /// Predicts whether the next round has a closure, before the totals of this one are known.
-  bool expects_closure() const;
+  /// Predicts whether the next round has a closure, before the totals of this one but
+  /// RoundOutcome::raised_count are known.
+  bool expects_closure(std::uint64_t raised_count) const;
 
   /// Whether the round's closure uses closure/parent_sources.h: after a path hash that has split almost
   /// nothing.
@@ -41,6 +42,7 @@ class RuleSchedule {
   std::uint32_t get_round() const { return checkpoint_.progress.round; }
   bool is_paused() const { return get_round() < schedule_.closure_pause_end; }
   bool allows_values() const;
+  bool is_wide(std::uint64_t raised_count) const;
   bool is_narrow(std::uint64_t new_block_count) const;
   std::uint64_t count_new_blocks(std::uint32_t round) const;
   /// The last earlier round with a path hash, or 0.

@@ -21,7 +21,7 @@ constexpr std::uint64_t kMaxTouchesPerState = 24;
 constexpr std::uint64_t kMaxWastedValuesPerState = 1;
 constexpr std::uint64_t kPathValuesPerNewBlock = 16;
 
-enum PushCounter { kChangeCount, kRisenCount, kPathValueCount };
+enum PushCounter { kChangeCount, kPathValueCount };
 
 class SweepRounds {
  public:
@@ -53,8 +53,8 @@ class SweepRounds {
       add_parent_sources(shard_, regions_.get_radii(), states_);
     }
     partition_.store_parent_blocks();
-    LocalCount risen_count = 0;
     KeyPages keys(shard_, context_.options, partition_.get_block_table().get_layout(), store_);
+    std::uint64_t raised_count = 0;
     if (rounds_.get_round() == 0) {
       collect_label_keys(keys);
     } else if (!rule) {
@@ -65,7 +65,7 @@ class SweepRounds {
     } else {
       shard_.report_step({"closure"});
       if (!closure_) closure_.emplace(regions_, states_);
-      risen_count = closure_->run_step(rounds_.recorder);
+      raised_count = closure_->run_step(rounds_.recorder);
       closure_.reset();
       states_.source_radii = {};
       sweep_rows(keys, [flags = states_.flags.data(), values = states_.values.data()](std::size_t index) {
@@ -79,7 +79,7 @@ class SweepRounds {
     rounds_.finish_records([&](LocalIndex index) {
       return (states_.flags[index] & skipped_flags) != 0 ? kNoBlock : states_.blocks[index];
     });
-    if (!rounds_.is_last_round(totals_.new_block_count)) push_child_indexes(change_count, risen_count);
+    if (!rounds_.is_last_round(totals_.new_block_count)) push_child_indexes(change_count, raised_count);
     rounds_.finish_round(totals_.new_block_count, totals_.renumbered_size);
     if (has_long_rounds()) rounds_.log.flush_rounds();
   }
@@ -153,7 +153,7 @@ class SweepRounds {
   }
 
   /// Collective.
-  void push_child_indexes(LocalCount change_count, LocalCount risen_count) {
+  void push_child_indexes(LocalCount change_count, std::uint64_t raised_count) {
     SymbolVotes votes(shard_.shape.symbol_count);
     if (has_rules_ && schedule_.needs_votes()) {
       shard_.report_step({"counting votes"});
@@ -162,17 +162,16 @@ class SweepRounds {
     shard_.report_step({"sending changes"});
     std::vector<Summary> summaries;
     const auto exchange_messages = [&](Outbox<std::byte>& messages) {
-      summaries = exchange_with_votes(
-          shard_, messages, {change_count, risen_count, std::exchange(path_value_count_, 0)}, votes);
+      summaries =
+          exchange_with_votes(shard_, messages, {change_count, std::exchange(path_value_count_, 0)}, votes);
     };
     graph_.get_ghosts().push_values<StateId>(states_.child_indexes, [&](Outbox<std::byte>& messages) {
-      if (!has_rules_ || !schedule_.expects_closure()) return exchange_messages(messages);
+      if (!has_rules_ || !schedule_.expects_closure(raised_count)) return exchange_messages(messages);
       closure_.emplace(regions_, states_).send_sources_with(messages, exchange_messages);
     });
     limit_work(sum_summaries(summaries, kPathValueCount));
     if (!has_rules_) return;
-    schedule_.finish_round({totals_.new_block_count, sum_summaries(summaries, kChangeCount),
-                            sum_summaries(summaries, kRisenCount)},
+    schedule_.finish_round({totals_.new_block_count, sum_summaries(summaries, kChangeCount), raised_count},
                            votes);
   }
 
@@ -217,9 +216,13 @@ Partition run_sweep_rounds(RoundSequence& rounds, SweepStructures& structures,
   {
     SweepRounds sweep_rounds(rounds, graph, regions, partition);
     context.report_phase(Phase::kRounds);
-    while (!rounds.is_stable() && structures.allows_sweep_round()) sweep_rounds.run_round();
+    while (!rounds.is_stable() && structures.allows_sweep_round()) {
+      sweep_rounds.run_round();
+      structures.finish_storing_regions();
+    }
   }
   rounds.log.flush_rounds();
+  context.checkpoint.regions = {};
   return partition.take_partition();
 }
 
