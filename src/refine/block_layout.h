@@ -43,6 +43,7 @@ class BlockOrder {
 
  private:
   friend class BlockLayout;
+  friend class BlockSlots;
 
   // The groups of one round are consecutive. The multiplication scatters them over the ranks.
   static constexpr std::uint32_t kMultiplier = 0x278DD;
@@ -64,6 +65,24 @@ class BlockOrder {
   unsigned group_bits_ = 0;
   unsigned bucket_bits_ = 0;
   unsigned layer_bits_ = 0;  ///< A layer has one group in each bucket.
+};
+
+/// Indexes the per-block arrays of one rank.
+class BlockSlots : public BlockOrder {
+ public:
+  BlockSlots(const BlockOrder& order, std::uint32_t first_bucket, std::uint32_t bucket_count)
+      : BlockOrder(order), first_bucket_(first_bucket), bucket_count_(bucket_count) {}
+
+  /// Requires that the rank owns the block `order`.
+  LocalIndex get_slot(BlockSortKey order) const {
+    const std::uint32_t group =
+        get_order_layer(order) * bucket_count_ + get_order_bucket(order) - first_bucket_;
+    return LocalIndex(group << group_bits_ | keep_bits(order, group_bits_));
+  }
+
+ private:
+  std::uint32_t first_bucket_;
+  std::uint32_t bucket_count_;
 };
 
 /// Assigns the blocks to ranks. A rank owns consecutive buckets. The rank of a new block in the global order
@@ -89,11 +108,8 @@ class BlockLayout : public BlockOrder {
   }
 
   /// Returns the index of the block `order` in the per-block arrays of its `owner`.
-  LocalIndex get_slot(BlockSortKey order, Rank owner) const {
-    const std::uint32_t group =
-        get_order_layer(order) * get_bucket_count(owner) + get_order_bucket(order) - first_buckets_[owner];
-    return LocalIndex(group << group_bits_ | keep_bits(order, group_bits_));
-  }
+  LocalIndex get_slot(BlockSortKey order, Rank owner) const { return get_slots(owner).get_slot(order); }
+  BlockSlots get_slots(Rank owner) const { return {*this, first_buckets_[owner], get_bucket_count(owner)}; }
 
   /// The size of the per-block arrays of `rank`.
   std::size_t get_slot_count(Rank rank) const { return layer_count_ * get_bucket_count(rank) << group_bits_; }

@@ -13,6 +13,16 @@ using BlockId = TypedIndex<struct BlockIdTag, PackedId>;
 inline constexpr BlockId kRootBlock(0);
 inline constexpr BlockId kNoBlock(kNoState);
 
+/// In sweep rounds: 0 for a state that the last round did not renumber, and otherwise distinct for the new
+/// blocks of one old block.
+using ChildIndex = std::uint32_t;
+inline constexpr ChildIndex kMaxChildIndex = UINT32_MAX;
+
+/// Offsets that differ by kMaxChildIndex get one index, which is a collision of fingerprints.
+constexpr ChildIndex make_child_index(StateId offset) {
+  return static_cast<ChildIndex>(offset % kMaxChildIndex + 1);
+}
+
 /// A Rank in lists that have an element per edge, state or block.
 using CompactRank = std::uint16_t;
 static_assert(kMaxRankCount <= std::numeric_limits<CompactRank>::max());

@@ -11,8 +11,8 @@ namespace dfamin {
 
 inline constexpr std::uint32_t kFirstSeed = 1;
 /// Chosen patterns can fail the first attempt, and collisions fail all others with a probability below 2^-64
-/// up to 2^37 states. See "Collisions" in docs/algorithm.md.
-inline constexpr std::uint32_t kMaxSeedCount = 7;
+/// up to 2^40 states. See "Collisions" in docs/algorithm.md.
+inline constexpr std::uint32_t kMaxSeedCount = 11;
 /// An input with scattered targets needs this many times RefineOptions::min_swept_state_count states for
 /// sweep rounds: they cost it up to three times the processor time, which only many machines win back.
 inline constexpr std::uint64_t kScatteredSweepFactor = 8;

@@ -43,13 +43,13 @@ struct SweepStates {
   /// Empty during steps 1 and 2.
   IndexedBuffer<LocalIndex, BlockId> parent_blocks;
   IndexedBuffer<LocalIndex, std::uint8_t> flags;  ///< Sets of StateFlag.
-  /// By slot: the local states, then the ghosts. If the last split renumbered a state, the index of its block
-  /// among the new children of the parent, from 1. Otherwise 0.
-  Buffer<StateId> child_indexes;
+  /// By slot: the local states, then the ghosts. Their values depend on the ranks and on recoveries, so no
+  /// decision may depend on more than which are 0, and which siblings differ.
+  Buffer<ChildIndex> child_indexes;
   /// If the last split renumbered a state, the least radius of the members of its block. Otherwise 0.
   IndexedBuffer<LocalIndex, Radius> source_radii;
   /// The solution of the distance equation, including the sources. The closure allocates it. Empty in a round
-  /// without a closure, and in steps 3 and 4.
+  /// without a closure, and in step 4. From step 2 on, it has 0 for the states without kHasRisen.
   IndexedBuffer<LocalIndex, ClosureValue> values;
 };
 

@@ -102,7 +102,7 @@ std::vector<Outbox<Key>> route_keys(const Shard& shard, KeyRouting routing, std:
   std::vector<KeyPage> stored_pages;
   stored_pages.reserve(pages.size());
   for (Buffer<Key>& page : pages) stored_pages.push_back({store.store_values(std::move(page))});
-  KeyRoutes routes({shard, options, block_table, grouper, store, false}, routing, stored_pages,
+  KeyRoutes routes({shard, options, block_table, grouper, store}, routing, stored_pages,
                    /*frees_keys=*/true);
   EXPECT_EQ(stored_pages[0].keys.take_values().capacity(), 0);
   std::vector<Outbox<Key>> slices;
@@ -119,7 +119,7 @@ TEST(Skew, SpreadsAnyHugeBlockByTheSharesOfTheRanks) {
     for (std::uint32_t order = 0; order < 8; ++order) {
       std::vector<Buffer<Key>> pages(1);
       for (StateId index = 0; index < kStateCount; ++index)
-        pages[0].push_back({order, {static_cast<std::uint32_t>(mix_bits(index)), 0}, 1, 0, 1});
+        pages[0].push_back({order, {static_cast<std::uint32_t>(mix_bits(index)), 0}, 1, 1});
       EXPECT_LT(route_keys(shard, {.is_spread = true}, std::move(pages))[0][1].size(),
                 kStateCount / kFullShare)
           << "order " << order;
@@ -141,7 +141,7 @@ TEST(Skew, SlicesDivideManyBlocksAndOneHugeBlockEvenly) {
       for (Buffer<Key>& page : pages) {
         for (Key& key : page) {
           const auto word = static_cast<std::uint32_t>(random());
-          key = is_huge ? Key{7, {word, 0}, 1, 0, 1} : Key{layout.get_order(BlockId(word / 4)), {}, 0, 0, 1};
+          key = is_huge ? Key{7, {word, 0}, 1, 1} : Key{layout.get_order(BlockId(word / 4)), {}, 0, 1};
         }
       }
       constexpr double kMeanKeyCount = 1.0 * kStateCount / kSliceCount / kRankCount;

@@ -148,7 +148,7 @@ TEST(AliasingTest, KeysOfARound) {
   for (std::uint32_t index = 0; index < 2 * kBlockCount * kSubblockCount; ++index) {
     const StateId block = index * 77 % kBlockCount;
     messages[index % 2].push_back(
-        {kLow | block << 32, {7, 7}, index / kBlockCount % kSubblockCount * 2 + 1, 0, kHigh});
+        {kLow | block << 32, {7, 7}, index / kBlockCount % kSubblockCount * 2 + 1, kHigh});
   }
   const KeyGroups groups = KeyGrouper().group_keys(std::move(messages));
   ASSERT_EQ(groups.tallies.size(), kBlockCount);

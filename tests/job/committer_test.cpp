@@ -5,6 +5,7 @@
 #include "base/memory_store.h"
 #include "job/records/epoch_fence.h"
 #include "node/checkpoint_segments.h"
+#include "refine/options.h"
 #include "tests/cluster/test_cluster.h"
 #include "tests/storage/storage_cluster.h"
 
@@ -154,7 +155,7 @@ TEST_F(CommitterTest, FailedVerificationGetsSixNewAttemptsFromTheStart) {
   EXPECT_EQ(job.record.attempt, 2);
   EXPECT_EQ(job.progress.checkpoint, SegmentRef{});
 
-  for (std::uint32_t attempt = 3; attempt <= 7; ++attempt) {
+  for (std::uint32_t attempt = 3; attempt <= kMaxSeedCount; ++attempt) {
     Committer committer = make_committer(start_epoch(job.record));
     committer.reject_result(VerificationError("wrong merge"));
     job = wait_for_state(JobState::kQueued);

@@ -40,7 +40,8 @@ SweepStates make_states(const Shard& shard, const SweepGraph& graph) {
   for (Slot slot = 0; slot < graph.get_slot_count(); ++slot) {
     const StateId state = graph.get_ghosts().get_state(slot);
     const bool is_local = slot < shard.local_state_count;
-    states.child_indexes.push_back(is_local ? get_child_index(state) : StateId{was_renumbered(state)});
+    states.child_indexes.push_back(
+        narrow_cast(is_local ? get_child_index(state) : StateId{was_renumbered(state)}));
     if (is_local) states.flags.push_back(is_alone(state) * kIsAlone | was_renumbered(state) * kWasRenumbered);
   }
   return states;

@@ -34,7 +34,7 @@ TEST(BlockLayout, IsABijectionUpToTheStateLimit) {
   }
 }
 
-TEST(KeyCombiner, KeepsTheSizeAndRadiusOfEachSubblockAcrossRoundsWithAStaleTable) {
+TEST(KeyCombiner, KeepsTheSizeOfEachSubblockAcrossRoundsWithAStaleTable) {
   std::mt19937 random(1);
   KeyCombiner combiner;
   for (const std::uint32_t subblock_count : {50'000, 10, 3000, 50'000}) {
@@ -42,11 +42,7 @@ TEST(KeyCombiner, KeepsTheSizeAndRadiusOfEachSubblockAcrossRoundsWithAStaleTable
     for (Key& key : keys) {
       // Four subblocks differ only in a word that the combiner does not hash.
       const std::uint32_t subblock = random() % subblock_count;
-      key = {subblock / 64,
-             {subblock % 64 / 4, subblock % 4},
-             0,
-             static_cast<Key::HalfId>(random()),
-             1 + subblock % 3};
+      key = {subblock / 64, {subblock % 64 / 4, subblock % 4}, 0, 1 + subblock % 3};
     }
     Buffer<std::uint32_t> indexes(keys.size());
     for (std::size_t first = 0; first < keys.size(); first += KeyCombiner::kMaxBatchSize)
@@ -54,14 +50,11 @@ TEST(KeyCombiner, KeepsTheSizeAndRadiusOfEachSubblockAcrossRoundsWithAStaleTable
 
     Buffer<Key> combined = combiner.take_keys();
     EXPECT_LT(combined.size(), keys.size());
-    Buffer<Key::HalfId> expected_radii(combined.size(), UINT16_MAX);
     for (std::size_t index = 0; index < keys.size(); ++index) {
-      expected_radii[indexes[index]] = std::min(expected_radii[indexes[index]], keys[index].radius);
       ASSERT_TRUE(combined[indexes[index]].has_same_subblock(keys[index]));
       combined[indexes[index]].weighted_size -= keys[index].weighted_size;
     }
     EXPECT_EQ(std::ranges::count(combined, 0U, &Key::weighted_size), combined.size());
-    EXPECT_TRUE(std::ranges::equal(combined, expected_radii, {}, &Key::radius));
   }
 }
 
@@ -72,7 +65,7 @@ TEST(DictionaryCodec, RestoresTheKeysAndSendsRepeatedFingerprintsOnce) {
     for (std::uint32_t index = 0; index < keys.size(); ++index) {
       // Fingerprint 0 is valid. From choice 20 on, some differ only in the word that the codec does not hash.
       const std::uint32_t choice = random() % fingerprint_count;
-      keys[index] = {index, {choice, choice % 20 * 0x85EBCA6B}, static_cast<Key::HalfId>(choice % 2), 7, 1};
+      keys[index] = {index, {choice, choice % 20 * 0x85EBCA6B}, choice % 2, 1};
     }
     const Bytes encoded = encode_with_dictionary(keys);
     Buffer<Key> decoded;
@@ -87,13 +80,11 @@ TEST(DictionaryCodec, RestoresTheKeysAndSendsRepeatedFingerprintsOnce) {
 }
 
 TEST(KeyGrouper, SeparatesHeavyKeysThatAgreeInTheirFirst64Bits) {
-  const KeyGroups groups = KeyGrouper().group_keys(
-      {{Key{0, {5, 6}, 9, 30, 1}, Key{0, {5, 6}, 3, 10, 2}}, {Key{0, {5, 6}, 9, 20, 4}}});
+  const KeyGroups groups =
+      KeyGrouper().group_keys({{Key{0, {5, 6}, 9, 1}, Key{0, {5, 6}, 3, 2}}, {Key{0, {5, 6}, 9, 4}}});
   ASSERT_EQ(groups.tallies.size(), 1);
   EXPECT_EQ(groups.tallies[0].subblock_count, 2);
   EXPECT_EQ(groups.tallies[0].largest_subblock_size, 5);
-  EXPECT_EQ(groups.subblocks[0].radius, 10);
-  EXPECT_EQ(groups.subblocks[1].radius, 20);
   EXPECT_EQ(groups.key_subblocks, (Buffer<std::uint32_t>{1, 0, 1}));
 }
 
@@ -102,16 +93,16 @@ TEST(KeyGrouper, SortsManyKeysWhateverTheirDistribution) {
   const auto draw_word = [&] { return static_cast<std::uint32_t>(random()); };
   const std::vector<std::function<Key()>> distributions{
       [&] {
-        return Key{0, {draw_word(), 0}, 1, 0, 1};
+        return Key{0, {draw_word(), 0}, 1, 1};
       },
       [&] {
-        return Key{7, {7, draw_word() % 30'000}, 1, 0, 1};
+        return Key{7, {7, draw_word() % 30'000}, 1, 1};
       },
       [&] {
-        return Key{draw_word(), {draw_word(), 0}, 0, 0, 1};
+        return Key{draw_word(), {draw_word(), 0}, 0, 1};
       },
       [&] {
-        return Key{random() % 100 == 0 ? draw_word() : 9000 + draw_word() % 999, {draw_word() % 99}, 0, 0, 1};
+        return Key{random() % 100 == 0 ? draw_word() : 9000 + draw_word() % 999, {draw_word() % 99}, 0, 1};
       }};
   for (const std::function<Key()>& draw_key : distributions) {
     std::vector<Buffer<Key>> messages{Buffer<Key>(30'000), {}, Buffer<Key>(3), Buffer<Key>(40'000)};
@@ -154,18 +145,6 @@ TEST(Numbering, MovesARemainderOnlyIfASubblockExceedsItByMoreThanTheBias) {
     NumberingDecision decision{};
     EXPECT_EQ(Numbering{.heavy_block_size = 100}.number_block(20 + excess, tallies, &decision).retained_size,
               excess == kRemainderBias ? 10 : 10 + excess);
-  }
-}
-
-TEST(Numbering, RetainsAnyRemainderUnlessRemaindersMove) {
-  const Buffer<Tally> tallies{{0, 2, 4'000'000'000, 3'999'999'999}};
-  for (const StateCount remainder_size : {0, 1}) {
-    NumberingDecision decision{};
-    Numbering numbering{.heavy_block_size = 100, .moves_remainders = false};
-    EXPECT_EQ(numbering.number_block(4'000'000'000 + remainder_size, tallies, &decision).retained_size,
-              remainder_size == 0 ? 3'999'999'999 : 1);
-    EXPECT_EQ(numbering.new_block_count, 1 + remainder_size);
-    EXPECT_EQ(decision.has_retained_subblock, 1 - remainder_size);
   }
 }
 

@@ -55,11 +55,20 @@ std::uint64_t ClosureStep::run_step(CertificateRecorder& recorder) {
     recorder.add_record(RecordKind::kSource, states_.blocks[index], widen_value(states_.values[index]));
   });
   const std::uint64_t raised_count = closure_.solve_equation();
-  for_each_selected(
-      states_.flags.size(),
-      [flags = states_.flags.data()](std::size_t index) { return (flags[index] & kHasRisen) != 0; },
-      [&](LocalIndex index) { recorder.stage_value(index, widen_value(states_.values[index])); });
+  const std::uint8_t* flags = states_.flags.data();
+  for (ClosureValue& value : states_.values) value &= (*flags++ & kHasRisen) != 0 ? UINT32_MAX : 0;
   return raised_count;
+}
+
+void record_risen_values(const SweepStates& states, CertificateRecorder& recorder) {
+  for_each_selected(
+      states.flags.size(),
+      [flags = states.flags.data()](std::size_t index) {
+        return (flags[index] & (kHasRisen | kIsDuplicate)) == kHasRisen;
+      },
+      [&](LocalIndex index) {
+        recorder.add_record(RecordKind::kValue, states.blocks[index], widen_value(states.values[index]));
+      });
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -17,7 +17,7 @@ class ClosureStep {
     closure_.send_sources_with(messages, exchange_messages);
   }
 
-  /// Collective. Sets `states.values` and kHasRisen, and gives `recorder` the round's records. Returns the
+  /// Collective. Sets `states.values` and kHasRisen, and gives `recorder` the sources. Returns the
   /// result of Closure::solve_equation.
   std::uint64_t run_step(CertificateRecorder& recorder);
 
@@ -25,5 +25,8 @@ class ClosureStep {
   SweepStates& states_;
   Closure closure_;
 };
+
+/// After the split of the round, gives `recorder` the values that have risen.
+void record_risen_values(const SweepStates& states, CertificateRecorder& recorder);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -69,7 +69,7 @@ void SymbolVotes::add_encoded_votes(ByteSpan encoded) {
 SymbolVotes count_votes(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
                         std::span<const std::uint8_t> weight_exponents,
                         std::span<const std::uint32_t> ranking) {
-  const StateId* child_indexes = states.child_indexes.data();
+  const ChildIndex* child_indexes = states.child_indexes.data();
   Bitmap was_renumbered(graph.get_slot_count());
   const std::size_t slot_count = graph.get_slot_count();
   for (std::size_t first = 0; first < slot_count; first += Bitmap::kWordBits) {

@@ -38,7 +38,7 @@ class IndexRounds {
         context_(rounds.context),
         indexes_(indexes),
         partition_(partition),
-        splitter_(context_, partition.get_block_table(), /*moves_remainders=*/true),
+        splitter_(context_, partition.get_block_table()),
         fingerprints_(context_.shard, splitter_.coefficients, partition.get_splittable_states()),
         propagator_(context_, indexes, std::move(subscriptions), partition, fingerprints_),
         tree_round_(rounds, partition, splitter_.grouper),
@@ -72,7 +72,7 @@ class IndexRounds {
     const std::span<const BlockMembership> members = partition_.get_members();
     const auto get_member = [members](Position position) {
       const BlockMembership member = members[position];
-      return KeyMember{member.block, member.size_class == SizeClass::kHeavy, member.get_weighted_size(), 0};
+      return KeyMember{member.block, member.size_class == SizeClass::kHeavy, member.get_weighted_size()};
     };
     if (rounds_.get_round() == 0) {
       limit_held_keys();

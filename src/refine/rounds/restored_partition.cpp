@@ -87,7 +87,8 @@ void fill_block_table(const RefineContext& context, const Partition& partition,
   }
 }
 
-// The children of a block are consecutive, so a child index is the distance from the lowest of them.
+// The distance from the lowest sibling. After an index round, that is the original child index. After a sweep
+// round it is another one, which causes the same splits.
 void find_child_indexes(const RefineContext& context, const Partition& partition, StateValueVisitor visit) {
   find_minimums(
       context, partition, &StateBlock::parent_block,

@@ -132,10 +132,10 @@ void RoundLog::receive_piggyback(Piggyback piggyback) {
   }
 }
 
-void RoundLog::finish_rounds(std::uint64_t update_count) {
+void RoundLog::finish_rounds(std::uint64_t update_count, bool allows_cut) {
   has_rounds_ = true;
   update_count_ += update_count;
-  if ((is_cut_requested_ || is_early_cut_due()) && !cut_) start_cut();
+  if ((is_cut_requested_ || is_early_cut_due()) && !cut_ && allows_cut) start_cut();
 }
 
 /// The fault that follows a recovery may come before the timer is due twice. Equal on all ranks.

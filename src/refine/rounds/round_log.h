@@ -37,7 +37,7 @@ class RoundLog {
 
   /// Call it on all ranks when `context.checkpoint` has counted the rounds of all updates so far.
   /// `update_count` estimates the updates of all ranks since the last call, except for shared ones.
-  void finish_rounds(std::uint64_t update_count);
+  void finish_rounds(std::uint64_t update_count, bool allows_cut = true);
 
   /// Collective. Waits until all finished rounds are durable, and commits them.
   void flush_rounds();

@@ -13,7 +13,7 @@ bool RoundSequence::is_stable() const {
           progress.block_count == context.checkpoint.get_first_block(progress.round - 1));
 }
 
-void RoundSequence::finish_round(StateCount new_block_count, std::uint64_t update_count) {
+void RoundSequence::finish_round(StateCount new_block_count, std::uint64_t update_count, bool is_resumable) {
   Progress& progress = context.checkpoint.progress;
   if (progress.block_count + new_block_count > reachable_count) {
     throw VerificationError(
@@ -23,7 +23,7 @@ void RoundSequence::finish_round(StateCount new_block_count, std::uint64_t updat
   context.checkpoint.block_counts.push_back(progress.block_count += new_block_count);
   ++progress.round;
   context.report_phase(Phase::kRounds);
-  log.finish_rounds(update_count);
+  log.finish_rounds(update_count, is_resumable);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -26,8 +26,9 @@ struct RoundSequence {
   }
 
   /// Call it on all ranks when `log` has the updates of the current round, and the checkpoint has all else
-  /// that the next round needs. `update_count` is for RoundLog::finish_rounds.
-  void finish_round(StateCount new_block_count, std::uint64_t update_count);
+  /// that the next round needs. `update_count` is for RoundLog::finish_rounds. Unless `is_resumable`, the
+  /// round is committed only with a later one.
+  void finish_round(StateCount new_block_count, std::uint64_t update_count, bool is_resumable = true);
 
   const RefineContext& context;
   CertificateRecorder& recorder;

@@ -8,7 +8,8 @@ namespace {
 
 /// The peak of a round, without what can spill.
 constexpr std::uint64_t kPeakBytesPerState = 36 + 5 * sizeof(StateId);
-constexpr std::size_t kUpdateGroupSize = 1024;
+constexpr std::size_t kUpdateGroupSize = 512;
+static_assert(kIsAlone == 1);
 constexpr std::uint8_t kSizeFlags = kIsAlone | kIsLeaf | kIsHeavy;
 /// By SizeClass.
 constexpr std::array<std::uint8_t, 4> kClassFlags{kIsAlone | kIsLeaf, kIsAlone, 0, kIsHeavy};
@@ -35,7 +36,7 @@ StateCount compute_weight(unsigned exponent, unsigned shift) {
 
 /// Sets kWasRenumbered from the child indexes of the local states, and clears those.
 void retire_child_indexes(SweepStates& states) {
-  StateId* child_index = states.child_indexes.data();
+  ChildIndex* child_index = states.child_indexes.data();
   for (std::uint8_t& flags : states.flags)
     flags |= std::exchange(*child_index++, 0) != 0 ? kWasRenumbered : 0;
 }
@@ -55,43 +56,83 @@ SweepPartition::SweepPartition(const RefineContext& context, const Regions& regi
       context, partition,
       [&](LocalIndex index) { return compute_weight(weight_exponents_[index], weight_shift_); },
       block_table_);
+  states_.flags.resize(partition.size());
+  std::ranges::transform(partition, states_.flags.begin(),
+                         [](const StateBlock& member) { return get_class_flags(member.size_class); });
+  if (context.checkpoint.progress.round == 0) {
+    // The flags say all, so the peak need not have both forms of the partition.
+    partition = {};
+    states_.child_indexes.assign(slot_count, 0);
+    states_.blocks.resize(states_.flags.size());
+    std::ranges::transform(states_.flags, states_.blocks.begin(),
+                           [](std::uint8_t flags) { return (flags & kIsLeaf) != 0 ? kNoBlock : kRootBlock; });
+    states_.parent_blocks.assign(states_.flags.size(), kNoBlock);
+    return;
+  }
   states_.child_indexes.assign(slot_count, 0);
   find_child_indexes(context, partition, [&](LocalIndex index, StateId child_index) {
-    states_.child_indexes[index] = child_index;
+    states_.child_indexes[index] = make_child_index(child_index - 1);
   });
   states_.source_radii.assign(partition.size(), 0);
   find_new_block_minimums(
       context, partition, [&](LocalIndex index) -> StateId { return radii_[index]; },
       [&](LocalIndex index, StateId radius) { states_.source_radii[index] = narrow_cast<Radius>(radius); });
-
   states_.blocks.resize(partition.size());
+  std::ranges::transform(partition, states_.blocks.begin(), &StateBlock::block);
   states_.parent_blocks.resize(partition.size());
-  states_.flags.resize(partition.size());
-  for (LocalIndex index{}; index < partition.size(); ++index) {
-    states_.blocks[index] = partition[index].block;
-    states_.parent_blocks[index] = partition[index].parent_block;
-    states_.flags[index] = get_class_flags(partition[index].size_class);
+  std::ranges::transform(partition, states_.parent_blocks.begin(), &StateBlock::parent_block);
+}
+
+template <typename Value>
+void SweepPartition::add_keys(const Chunk& chunk, std::span<const std::uint64_t> row_sums,
+                              std::span<const Value> values, KeyPages& keys) const {
+  constexpr std::size_t kBatchSize = KeyTable::kMaxBatchSize;
+  static constexpr std::array<std::uint64_t, kBatchSize> kZeroSums{};
+  static constexpr std::array<Value, kBatchSize> kZeroValues{};
+  std::array<std::uint32_t, kBatchSize> indexes;
+  std::array<SweepKey, kBatchSize> batch;
+  // A store to a key may alias any member, but no local variable.
+  const SweepHash hash = keys.get_hash();
+  const auto source = static_cast<CompactRank>(shard_.rank);
+  const unsigned weight_shift = weight_shift_;
+  for (std::uint32_t first_row = 0; first_row < chunk.state_count; first_row += kBatchSize) {
+    const std::size_t row_count = std::min<std::size_t>(kBatchSize, chunk.state_count - first_row);
+    const std::uint32_t first = chunk.first_index + first_row;
+    const std::uint64_t* sums = row_sums.empty() ? kZeroSums.data() : &row_sums[first_row];
+    const Value* row_values = values.empty() ? kZeroValues.data() : &values[first_row];
+    const std::uint8_t* flags = states_.flags.data() + first;
+    if (are_zeros(0, row_count, [=](std::size_t row) { return ~flags[row] & kIsAlone; }) ||
+        ((sums[0] | row_values[0]) == 0 &&
+         are_zeros(0, row_count, [=](std::size_t row) { return sums[row] | row_values[row]; })))
+      continue;
+    std::size_t count = 0;
+    for (std::uint32_t row = 0; row < row_count; ++row) {
+      indexes[count] = row;
+      count +=
+          static_cast<std::size_t>((sums[row] | row_values[row]) != 0) & ~std::size_t{flags[row]} & kIsAlone;
+    }
+    const auto [blocks, radii, exponents] =
+        std::tuple(states_.blocks.data() + first, radii_.data() + first, weight_exponents_.data() + first);
+    const StateId first_state = chunk.first_state + first_row;
+    for (std::size_t item = 0; item < count; ++item) {
+      // Writes the fields one by one. GCC would assemble a whole key in a vector.
+      const std::uint32_t row = std::exchange(indexes[item], first + indexes[item]);
+      SweepKey& key = batch[item];
+      key.fingerprint = hash.make_fingerprint(sums[row], row_values[row], (flags[row] & kIsHeavy) != 0);
+      key.block = blocks[row];
+      key.first_state = first_state + row;
+      key.weighted_size = compute_weight(exponents[row], weight_shift);
+      key.radius = radii[row];
+      key.source = source;
+    }
+    keys.add_states({batch.data(), count}, indexes.data());
   }
 }
 
-void SweepPartition::add_touched_states(const Chunk& chunk, std::span<const std::uint32_t> indexes,
-                                        const std::uint64_t* sums, const SweepHash& hash,
-                                        KeyPages& keys) const {
-  std::array<SweepKey, KeyTable::kMaxBatchSize> batch;
-  const auto [blocks, flags] = std::pair(states_.blocks.data(), states_.flags.data());
-  for (std::size_t item = 0; item < indexes.size(); ++item) {
-    // Writes the fields one by one. GCC would assemble a whole key in a vector.
-    const std::uint32_t index = indexes[item];
-    SweepKey& key = batch[item];
-    key.fingerprint = hash.truncate_sum(sums[item], (flags[index] & kIsHeavy) != 0);
-    key.block = blocks[index];
-    key.first_state = chunk.first_state + (index - chunk.first_index);
-    key.weighted_size = compute_weight(weight_exponents_[index], weight_shift_);
-    key.radius = radii_[index];
-    key.source = static_cast<CompactRank>(shard_.rank);
-  }
-  keys.add_states({batch.data(), indexes.size()}, indexes.data());
-}
+template void SweepPartition::add_keys(const Chunk&, std::span<const std::uint64_t>,
+                                       std::span<const std::uint32_t>, KeyPages&) const;
+template void SweepPartition::add_keys(const Chunk&, std::span<const std::uint64_t>,
+                                       std::span<const std::uint64_t>, KeyPages&) const;
 
 void SweepPartition::store_parent_blocks() {
   stored_parents_ = parent_store_.store_values<BlockId>(std::move(states_.parent_blocks));
@@ -109,38 +150,41 @@ LocalCount SweepPartition::apply_split(KeyPages& keys, RoundLog& log) {
         const auto [blocks, parent_blocks, flags, child_indexes, source_radii] =
             std::tuple(states_.blocks.data(), states_.parent_blocks.data(), states_.flags.data(),
                        states_.child_indexes.data(), states_.source_radii.data());
+        std::array<std::uint16_t, kUpdateGroupSize> affected_items;
         std::array<MemberUpdate, kUpdateGroupSize> updates;
         LocalCount new_count = 0;
+        // The outcome of a state is unpredictable, so these loops do not branch on it.
         for (std::size_t first = 0; first < states.size(); first += kUpdateGroupSize) {
-          MemberUpdate* end = updates.data();
-          // Whether a state gets a new block is unpredictable, so this loop does not branch on it.
-          for (std::size_t item = first; item < std::min(first + kUpdateGroupSize, states.size()); ++item) {
-            __builtin_prefetch(
-                &assignments[states[std::min(item + kPrefetchDistance, states.size() - 1)].key_index]);
-            const KeyedState state = states[item];
+          const std::span group = states.subspan(first, std::min(kUpdateGroupSize, states.size() - first));
+          for (const KeyedState state : group) prefetch_to_l2(&assignments[state.key_index]);
+          std::size_t affected_count = 0;
+          for (std::size_t item = 0; item < group.size(); ++item) {
+            const KeyedState state = group[item];
+            const SweepAssignment& assignment = assignments[state.key_index];
+            affected_items[affected_count] = static_cast<std::uint16_t>(item);
+            affected_count += static_cast<std::size_t>(
+                (assignment.child_index |
+                 ChildIndex{!can_split(static_cast<SizeClass>(assignment.size_class))}) != 0);
+            const unsigned is_duplicate = assignment.is_duplicate | state.is_duplicate;
+            flags[state.index] = (flags[state.index] & ~kIsDuplicate) | is_duplicate * kIsDuplicate;
+          }
+          for (std::size_t update = 0; update < affected_count; ++update) {
+            const KeyedState state = group[affected_items[update]];
             const std::uint32_t index = state.index;
             const SweepAssignment assignment = assignments[state.key_index];
             const auto size_class = static_cast<SizeClass>(assignment.size_class);
             const bool is_new = assignment.has_new_block();
-            const bool has_effect = (assignment.child_index | StateId{!can_split(size_class)}) != 0;
             const StateId old_block = blocks[index];
             const BlockId block(select_value<StateId>(is_new, assignment.block, old_block));
             blocks[index] = block;
             parent_blocks[index] = BlockId(select_value<StateId>(is_new, old_block, parent_blocks[index]));
             child_indexes[index] = assignment.child_index;
             source_radii[index] = assignment.radius;
-            const unsigned is_duplicate = assignment.is_duplicate | state.is_duplicate;
-            const std::uint8_t old_flags = (flags[index] & ~kIsDuplicate) | is_duplicate * kIsDuplicate;
-            flags[index] = select_value<std::uint8_t>(
-                has_effect, (old_flags & ~kSizeFlags) | get_class_flags(size_class), old_flags);
-            *end = {StateId{index}, block, size_class};
-            end += static_cast<std::size_t>(has_effect);
+            flags[index] = (flags[index] & ~kSizeFlags) | get_class_flags(size_class);
+            updates[update] = {shard_.get_state(LocalIndex(index)), block, size_class};
             new_count += static_cast<LocalCount>(is_new);
           }
-          const std::span group(updates.data(), end);
-          for (MemberUpdate& update : group)
-            update.state = shard_.get_state(LocalIndex(narrow_cast(StateId{update.state})));
-          log.append_updates(group);
+          log.append_updates({updates.data(), affected_count});
         }
         change_count += new_count;
       });

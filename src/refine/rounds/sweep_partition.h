@@ -4,7 +4,6 @@
 #include "refine/rounds/round_log.h"
 #include "refine/split/block_table.h"
 #include "refine/sweep_split/key_pages.h"
-#include "refine/sweep_split/sweep_hash.h"
 #include "refine/sweep_states.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -19,24 +18,11 @@ class SweepPartition {
   SweepStates& get_states() { return states_; }
   BlockTable& get_block_table() { return block_table_; }
 
-  /// Adds a key to `keys` for each state of `chunk` that can split and for which `get_sum(index)` is not 0.
-  void add_keys(const Chunk& chunk, auto get_sum, const SweepHash& hash, KeyPages& keys) const {
-    std::array<std::uint32_t, KeyTable::kMaxBatchSize> indexes;
-    std::array<std::uint64_t, KeyTable::kMaxBatchSize> sums;
-    const std::uint8_t* flags = states_.flags.data();
-    const std::size_t end = std::size_t{chunk.first_index} + chunk.state_count;
-    for (std::size_t first = chunk.first_index; first < end; first += indexes.size()) {
-      std::size_t count = 0;
-      for (std::size_t index = first; index < std::min(first + indexes.size(), end); ++index) {
-        const std::uint64_t sum = get_sum(index);
-        indexes[count] = get_low_bits(index);
-        sums[count] = sum;
-        count +=
-            static_cast<std::size_t>(sum != 0) & static_cast<std::size_t>((flags[index] & kIsAlone) == 0);
-      }
-      if (count != 0) add_touched_states(chunk, {indexes.data(), count}, sums.data(), hash, keys);
-    }
-  }
+  /// Adds a key to `keys` for each state of `chunk` that can split and has a nonzero element in `row_sums` or
+  /// `values`. Both are by row, and an empty one stands for zeros. `Value` has 32 or 64 bits.
+  template <typename Value>
+  void add_keys(const Chunk& chunk, std::span<const std::uint64_t> row_sums, std::span<const Value> values,
+                KeyPages& keys) const;
 
   /// If memory is short, moves the parent blocks to a scratch file. They are absent until apply_split.
   void store_parent_blocks();
@@ -49,9 +35,6 @@ class SweepPartition {
   Partition take_partition();
 
  private:
-  void add_touched_states(const Chunk& chunk, std::span<const std::uint32_t> indexes,
-                          const std::uint64_t* sums, const SweepHash& hash, KeyPages& keys) const;
-
   const Shard& shard_;
   std::span<const Radius> radii_;
   std::span<const std::uint8_t> weight_exponents_;

@@ -5,6 +5,7 @@
 #include "refine/paths/path_hash.h"
 #include "refine/paths/rule_schedule.h"
 #include "refine/rounds/sweep_partition.h"
+#include "refine/sweep/change_codec.h"
 #include "refine/sweep_split/sweep_split.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -36,8 +37,9 @@ class SweepRounds {
         states_(partition.get_states()) {
     store_.set_used_bytes(context_.input.get_memory_bytes() + graph.get_memory_bytes() +
                           kResidentBytesPerState * shard_.local_state_count +
-                          sizeof(StateId) * graph.get_slot_count());
-    if (rounds.get_round() > 0) graph.get_ghosts().push_values<StateId>(states_.child_indexes);
+                          sizeof(ChildIndex) * graph.get_slot_count());
+    if (rounds.get_round() > 0)
+      graph.get_ghosts().push_values<ChildIndex, ChangeCodec>(states_.child_indexes);
   }
 
   /// Collective.
@@ -53,35 +55,32 @@ class SweepRounds {
       add_parent_sources(shard_, regions_.get_radii(), states_);
     }
     partition_.store_parent_blocks();
-    KeyPages keys(shard_, context_.options, partition_.get_block_table().get_layout(), store_);
+    KeyPages keys(shard_, context_.options, partition_.get_block_table().get_layout(), hash_, store_);
     std::uint64_t raised_count = 0;
     if (rounds_.get_round() == 0) {
       collect_label_keys(keys);
     } else if (!rule) {
-      sweep_rows(keys, [](std::size_t) { return 0; });
+      sweep_rows<ClosureValue>({}, keys);
     } else if (rule->rule == JumpRule::kPathHash) {
-      const Buffer<std::uint64_t> terms = run_path_hash(rule->lanes);
-      sweep_rows(keys, [term = terms.data()](std::size_t index) { return term[index]; });
+      sweep_rows<std::uint64_t>(run_path_hash(rule->lanes), keys);
     } else {
       shard_.report_step({"closure"});
       if (!closure_) closure_.emplace(regions_, states_);
       raised_count = closure_->run_step(rounds_.recorder);
       closure_.reset();
       states_.source_radii = {};
-      sweep_rows(keys, [flags = states_.flags.data(), values = states_.values.data()](std::size_t index) {
-        return select_value((flags[index] & kHasRisen) != 0, values[index], 0U);
-      });
+      keys.set_values(states_.values);
+      sweep_rows<ClosureValue>(states_.values, keys);
     }
-    states_.values = {};
     const LocalCount change_count = split_blocks(keys);
-    // A path hash stages only the values that are read, which need not include that of the elected member.
-    const std::uint8_t skipped_flags = rule && rule->rule == JumpRule::kDistance ? kIsDuplicate : 0;
-    rounds_.finish_records([&](LocalIndex index) {
-      return (states_.flags[index] & skipped_flags) != 0 ? kNoBlock : states_.blocks[index];
-    });
+    if (!states_.values.empty()) record_risen_values(states_, rounds_.recorder);
+    states_.values = {};
+    rounds_.finish_records([&](LocalIndex index) { return states_.blocks[index]; });
     if (!rounds_.is_last_round(totals_.new_block_count)) push_child_indexes(change_count, raised_count);
-    rounds_.finish_round(totals_.new_block_count, totals_.renumbered_size);
-    if (has_long_rounds()) rounds_.log.flush_rounds();
+    // A recovery derives the child indexes from the distances between siblings.
+    const bool is_resumable = totals_.new_block_count <= std::uint64_t{kMaxChildIndex};
+    rounds_.finish_round(totals_.new_block_count, totals_.renumbered_size, is_resumable);
+    if (is_resumable && has_long_rounds()) rounds_.log.flush_rounds();
   }
 
  private:
@@ -117,27 +116,24 @@ class SweepRounds {
     Buffer<Label> labels(shard_.local_state_count);
     context_.input.for_each_label(shard_, [&](LocalIndex index, Label label) { labels[index] = label; });
     for (const Chunk& chunk : shard_.chunks)
-      partition_.add_keys(
-          chunk, [&](std::size_t index) { return hash_.hash_value(labels[index]); }, hash_, keys);
+      partition_.add_keys<Label>(chunk, {}, {&labels[chunk.first_index], chunk.state_count}, keys);
   }
 
-  /// Collective. `get_term(index)` returns the value that a state adds to its fingerprint.
-  void sweep_rows(KeyPages& keys, auto get_term) {
-    const Bitmap is_affected = graph_.find_affected_chunks<StateId>(states_.child_indexes);
+  /// Collective. `values` is empty, or has the value that each state adds to its fingerprint.
+  template <typename Value>
+  void sweep_rows(std::span<const Value> values, KeyPages& keys) {
+    const Bitmap is_affected = graph_.find_affected_chunks<ChildIndex>(states_.child_indexes);
     for (const Chunk& chunk : shard_.chunks) {
       shard_.report_step({"sweep", chunk.first_index, shard_.local_state_count});
-      if (!is_affected.test_bit(chunk.first_index >> shard_.chunk_bits) &&
-          are_zeros(chunk.first_index, std::size_t{chunk.first_index} + chunk.state_count, get_term))
-        continue;
       const std::span flags(&states_.flags[chunk.first_index], chunk.state_count);
       if (std::ranges::all_of(flags, [](std::uint8_t flag_set) { return (flag_set & kIsAlone) != 0; }))
         continue;
-      const std::span<const std::uint64_t> sums = graph_.sum_rows<std::uint64_t, StateId>(
-          chunk, hash_.get_symbol_coefficients(), states_.child_indexes);
-      const auto get_sum = [&](std::size_t index) {
-        return sums[index - chunk.first_index] + hash_.hash_value(get_term(index));
-      };
-      partition_.add_keys(chunk, get_sum, hash_, keys);
+      std::span<const std::uint64_t> row_sums;
+      if (is_affected.test_bit(chunk.first_index >> shard_.chunk_bits))
+        row_sums = graph_.sum_rows<std::uint64_t, ChildIndex>(chunk, coefficients_, states_.child_indexes);
+      partition_.add_keys(chunk, row_sums,
+                          values.empty() ? values : values.subspan(chunk.first_index, chunk.state_count),
+                          keys);
     }
   }
 
@@ -145,10 +141,8 @@ class SweepRounds {
   LocalCount split_blocks(KeyPages& keys) {
     keys.finish_keys();
     shard_.report_step({"splitting blocks"});
-    Piggyback piggyback = rounds_.log.prepare_piggyback();
     totals_ = split_sweep_keys(shard_, context_.options, keys, partition_.get_block_table(), store_,
-                               rounds_.get_next_block(), piggyback);
-    rounds_.log.receive_piggyback(std::move(piggyback));
+                               rounds_.get_next_block(), rounds_.log);
     return partition_.apply_split(keys, rounds_.log);
   }
 
@@ -165,10 +159,11 @@ class SweepRounds {
       summaries =
           exchange_with_votes(shard_, messages, {change_count, std::exchange(path_value_count_, 0)}, votes);
     };
-    graph_.get_ghosts().push_values<StateId>(states_.child_indexes, [&](Outbox<std::byte>& messages) {
-      if (!has_rules_ || !schedule_.expects_closure(raised_count)) return exchange_messages(messages);
-      closure_.emplace(regions_, states_).send_sources_with(messages, exchange_messages);
-    });
+    graph_.get_ghosts().push_values<ChildIndex, ChangeCodec>(
+        states_.child_indexes, [&](Outbox<std::byte>& messages) {
+          if (!has_rules_ || !schedule_.expects_closure(raised_count)) return exchange_messages(messages);
+          closure_.emplace(regions_, states_).send_sources_with(messages, exchange_messages);
+        });
     limit_work(sum_summaries(summaries, kPathValueCount));
     if (!has_rules_) return;
     schedule_.finish_round({totals_.new_block_count, sum_summaries(summaries, kChangeCount), raised_count},
@@ -195,6 +190,7 @@ class SweepRounds {
   SweepPartition& partition_;
   SweepStates& states_;
   SweepHash hash_{context_.options, shard_.shape};
+  Buffer<std::uint64_t> coefficients_ = SweepHash::draw_symbol_coefficients(context_.options, shard_.shape);
   SpillStore store_{shard_.memory};
   bool has_rules_ = context_.options.jump_mode != JumpMode::kOff;
   RuleSchedule schedule_{context_.checkpoint, shard_.shape.state_count};

@@ -222,7 +222,7 @@ PendingMessages TreeRound::apply_outcome(const Outcome& outcome) {
     updates.push_back({change.state, change.block, size_class});
     if (shard_.placement.locate_state(change.state).rank != shard_.rank) return;
     states.push_back({partition_.get_position(change.state), narrow_cast(assignments.size())});
-    assignments.push_back(Assignment{change.block - child_index, child_index, size_class, 0, 0});
+    assignments.push_back(Assignment{change.block - child_index, child_index, size_class});
   };
   PendingMessages pending{.all_changes = Buffer<ChildChange>()};
   for (const Change singleton : outcome.singletons) add_update(singleton, SizeClass::kSingleton, 0);

@@ -36,7 +36,7 @@ BlockSplit::BlockSplit(const SplitScope& scope, RoundKeys keys, SplitPlan plan, 
       number_owned_blocks(scope_, slices_, routing_.is_spread && totals_.heavy_key_count != 0);
   for (std::uint32_t slice = 0; slice < slices_.size(); ++slice) {
     auto [groups, subblock_assignments] = slices_[slice].take_assignments(scope_.options.heavy_block_size);
-    Outbox<Assignment> assignments = assign_keys(groups, subblock_assignments, scope_.shard.rank);
+    Outbox<Assignment> assignments = assign_keys(groups, subblock_assignments);
     if (slice == 0) {
       send_first_assignments(assignments, numbering, next_block, piggyback);
     } else {

@@ -1,5 +1,6 @@
-// The general form of the steps "split" and "number": one exchange for the keys, and one for the assignments.
-// A wide round takes both once per slice (key_routes.h), and spills what it holds between them.
+// The general form of the steps "split" and "number" of an index round: one exchange for the keys, and one
+// for the assignments. A wide round takes both once per slice (key_routes.h), and spills what it holds
+// between them.
 #pragma once
 
 #include "refine/split/key_routes.h"

@@ -27,6 +27,16 @@ std::span<const CompactRank> BlockTable::get_holders(BlockId block) const {
 }
 
 void BlockTable::add_blocks(std::span<const BlockMemberCount> member_counts) {
+  if (rank_bits_ == 0) {
+    const BlockSlots slots = layout_.get_slots(rank_);
+    BlockId previous = kNoBlock;
+    StateCount size = 0;
+    for (const auto [block, count] : member_counts) {
+      size = select_value(block == std::exchange(previous, block), size, 0U) + count;
+      sizes_[slots.get_slot(slots.get_order(block))] = size;
+    }
+    return;
+  }
   for (auto member_count = member_counts.begin(); member_count != member_counts.end();) {
     const BlockId block = member_count->block;
     const std::size_t list_offset = holder_lists_.size();
@@ -40,9 +50,9 @@ void BlockTable::add_blocks(std::span<const BlockMemberCount> member_counts) {
     const LocalIndex slot = layout_.locate_block(block).index;
     sizes_[slot] = size;
     holder_lists_[list_offset] = holder_lists_.size() - list_offset - 1;
-    const bool keeps_list = rank_bits_ != 0 && list_offset <= std::numeric_limits<std::uint32_t>::max();
+    const bool keeps_list = list_offset <= std::numeric_limits<std::uint32_t>::max();
     if (!keeps_list) holder_lists_.resize(list_offset);
-    if (rank_bits_ != 0) holder_offsets_[slot] = keeps_list ? narrow_cast(list_offset) : 0;
+    holder_offsets_[slot] = keeps_list ? narrow_cast(list_offset) : 0;
   }
 }
 

@@ -16,7 +16,6 @@ using Fingerprint = std::array<std::uint32_t, 3>;
 struct CodedKey {
   PackedId order;
   PackedId weighted_size;
-  std::uint32_t radius;
   std::uint32_t entry;
 };
 
@@ -37,7 +36,7 @@ Bytes encode_with_dictionary(const Buffer<Key>& keys) {
     for (std::size_t word = 0; word < fingerprint.size(); ++word)
       differing_bits |= dictionary[entry][word] ^ fingerprint[word];
     const bool is_known = differing_bits == 0;
-    coded[index] = {key.order, key.weighted_size, key.radius, select_value(is_known, entry, 0U)};
+    coded[index] = {key.order, key.weighted_size, select_value(is_known, entry, 0U)};
     entry = select_value(is_known, entry, entry_count);
     dictionary[entry_count] = fingerprint;
     entry_count += static_cast<std::uint32_t>(!is_known);
@@ -61,11 +60,7 @@ void decode_with_dictionary(ByteSpan encoded, Buffer<Key>& keys) {
     const std::uint32_t entry = select_value(key.entry == 0, entry_count, key.entry);
     if (entry > dictionary.size()) throw CorruptDataError("key refers to a missing fingerprint");
     const auto [high, low, tail] = dictionary[entry - 1];
-    keys[index] = {key.order,
-                   {high, low},
-                   static_cast<Key::HalfId>(tail),
-                   static_cast<Key::HalfId>(key.radius),
-                   key.weighted_size};
+    keys[index] = {key.order, {high, low}, tail, key.weighted_size};
   }
 }
 

@@ -9,22 +9,18 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Some members of one block with one fingerprint. docs/algorithm.md bounds the probability of a collision.
 struct Key {
-  /// Two of these fill a PackedId, so that a key has no padding.
-  using HalfId = std::conditional_t<kIdWidth == IdWidth::k64, std::uint32_t, std::uint16_t>;
-
   /// The most bits of `tail` that KeyGrouper can sort by.
   static constexpr unsigned kMaxTailBits = kIdWidth == IdWidth::k64 ? 24 : 16;
 
   PackedId order;                            ///< BlockLayout::get_order of the block.
   std::array<std::uint32_t, 2> fingerprint;  ///< Most significant word first.
-  HalfId tail;    ///< Further bits of the fingerprint. Odd in a heavy block, and 0 in a light one.
-  HalfId radius;  ///< The least radius of the members (closure/regions.h), or 0 if there are no regions.
+  std::uint32_t tail;  ///< Further bits of the fingerprint. Odd in a heavy block, and 0 in a light one.
   PackedId weighted_size;
 
   bool is_heavy() const { return tail % 2 != 0; }
   /// Compares the block and the fingerprint, without a branch.
   bool has_same_subblock(const Key& other) const {
-    // No load includes the radius, which the combiner has often just stored: that would stall the load.
+    // No load includes the size, which the combiner has often just stored: that would stall the load.
     const auto compare_word = [&](std::size_t offset) {
       std::uint64_t left = 0;
       std::uint64_t right = 0;
@@ -34,7 +30,7 @@ struct Key {
     };
     constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
     return (compare_word(0) | (kWordsPerId > 1 ? compare_word(kWordBytes) : 0) |
-            compare_word(offsetof(Key, radius) - kWordBytes)) == 0;
+            compare_word(offsetof(Key, weighted_size) - kWordBytes)) == 0;
   }
 };
 

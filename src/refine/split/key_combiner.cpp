@@ -53,7 +53,6 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
     Key& key = keys[key_indexes[index]];
     const bool is_hit = key.has_same_subblock(batch[index]);
     key.weighted_size += select_value<StateCount>(is_hit, batch[index].weighted_size, 0U);
-    key.radius = std::min(key.radius, select_value(is_hit, batch[index].radius, key.radius));
     misses[miss_count] = narrow_cast(index);
     miss_count += static_cast<std::size_t>(!is_hit);
   }
@@ -63,7 +62,6 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
     std::uint32_t key_index = get_entry(index) - encode_entry(hashes[index], 0);
     if (key_index - old_count < key_count - old_count && keys[key_index].has_same_subblock(batch[index])) {
       keys[key_index].weighted_size += batch[index].weighted_size;
-      keys[key_index].radius = std::min(keys[key_index].radius, batch[index].radius);
     } else {
       key_index = key_count++;
       keys[key_index] = batch[index];

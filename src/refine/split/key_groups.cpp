@@ -130,7 +130,6 @@ void append_subblocks(std::span<const IndexedKey> keys, KeyGroups& groups) {
   std::uint32_t subblock = narrow_cast(groups.subblocks.size());
   groups.subblocks.resize(subblock + keys.size());
   StateCount size = 0;
-  std::uint32_t radius = UINT32_MAX;
   for (std::size_t item = 0; item < indexes.size(); ++item) {
     __builtin_prefetch(&keys[indexes[std::min(item + kPrefetchDistance, indexes.size() - 1)] & index_mask]);
     const auto& [key, index] = keys[indexes[item] & index_mask];
@@ -141,8 +140,7 @@ void append_subblocks(std::span<const IndexedKey> keys, KeyGroups& groups) {
         (groups.heavy_tallies.empty() || groups.subblocks[groups.heavy_tallies.back()].order != key.order))
       groups.heavy_tallies.push_back(subblock);
     size = select_value(is_same_subblock, size, 0U) + key.weighted_size;
-    radius = std::min<std::uint32_t>(select_value(is_same_subblock, radius, UINT32_MAX), key.radius);
-    groups.subblocks[subblock] = {key.order, size, radius};
+    groups.subblocks[subblock] = {key.order, size};
     groups.key_subblocks[index] = subblock;
   }
   groups.subblocks.resize(subblock + 1);

@@ -11,7 +11,6 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 struct Subblock {
   BlockSortKey order;
   StateCount weighted_size;
-  std::uint32_t radius;
 };
 
 /// The subblocks of one block in one range of fingerprints. The sizes are weighted.

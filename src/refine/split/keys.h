@@ -39,7 +39,6 @@ struct KeyMember {
   BlockId block;
   bool is_heavy;
   StateCount weighted_size;
-  std::uint16_t radius;
 };
 
 class KeyCollector {
@@ -59,9 +58,7 @@ class KeyCollector {
       Key& key = keys[index];
       key.order = member.block;  // Most keys are duplicates, so only close_page computes the order.
       std::memcpy(key.fingerprint.data(), &leading_words, sizeof leading_words);
-      key.tail = static_cast<Key::HalfId>(
-          select_value(member.is_heavy, states[index].low >> dropped_bit_count | 1, 0U));
-      key.radius = member.radius;
+      key.tail = select_value(member.is_heavy, states[index].low >> dropped_bit_count | 1, 0U);
       key.weighted_size = member.weighted_size;
     }
     add_keys(states, keys.data());

@@ -1,6 +1,6 @@
 #include "refine/split/numbering.h"
 
-#include "shard/lookup.h"
+#include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -22,7 +22,7 @@ Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const Num
   StateCount numbered_count = 0;  // In this tally, as is the following.
   StateCount retained_count = 0;
   for (std::size_t index = 0; index < subblocks.size(); ++index) {
-    const auto [order, size, radius] = subblocks[index];
+    const auto [order, size] = subblocks[index];
     const bool is_first = order != subblocks[std::max<std::size_t>(index, 1) - 1].order;
     tally += static_cast<std::size_t>(is_first);
     const NumberingDecision decision = decisions[tally];
@@ -33,30 +33,18 @@ Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const Num
     retained_count += is_retained;
     numbered_count = select_value<StateCount>(is_first, 0, numbered_count) + 1 - is_retained;
     const std::size_t size_level = select_value<std::size_t>(size > 1, size < heavy_block_size ? 1 : 2, 0);
-    assignments[index] =
-        Assignment{decision.base * (1 - is_retained),
-                   (decision.earlier_child_count + numbered_count) * (1 - is_retained),
-                   kSizeClasses[is_retained][size_level], 0, select_value(is_retained == 0, radius, 0U)};
+    assignments[index] = Assignment{decision.base * (1 - is_retained),
+                                    (decision.earlier_child_count + numbered_count) * (1 - is_retained),
+                                    kSizeClasses[is_retained][size_level]};
   }
   return assignments;
 }
 
-Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<Assignment> subblock_assignments,
-                               Rank first_source) {
+Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<const Assignment> subblock_assignments) {
   Outbox<Assignment> assignments(groups.key_counts.size());
-  for (const bool is_wrapped : {false, true}) {
-    groups.for_each_source([&](Rank source, std::span<const std::uint32_t> subblocks) {
-      if ((source < first_source) != is_wrapped) return;
-      Buffer<Assignment>& message = assignments[source] = Buffer<Assignment>(subblocks.size());
-      for (std::size_t index = 0; index < subblocks.size(); ++index) {
-        __builtin_prefetch(
-            &subblock_assignments[subblocks[std::min(index + kPrefetchDistance, subblocks.size() - 1)]], 1);
-        Assignment& assignment = subblock_assignments[subblocks[index]];
-        message[index] = assignment;
-        assignment.is_duplicate = 1;
-      }
-    });
-  }
+  groups.for_each_source([&](Rank source, std::span<const std::uint32_t> subblocks) {
+    gather_values(subblock_assignments, subblocks, std::identity{}, assignments[source]);
+  });
   return assignments;
 }
 

@@ -1,9 +1,9 @@
-// Numbers subblocks. Has no communication: all forms of a round use it.
+// Numbers subblocks. Has no communication: all forms of an index round use it.
 //
 // The subblocks of a block are its untouched remainder, then one per distinct fingerprint in ascending order.
 // One of them retains the block's number, and the others are numbered consecutively, in the order of
-// BlockLayout. If remainders may move, that is the first largest one, so a state is renumbered at most
-// kIdWidth + kRemainderBias times. Otherwise it is the remainder, or the first largest if there is none.
+// BlockLayout. That is the first largest one, so a state is renumbered at most kIdWidth + kRemainderBias
+// times.
 //
 // All sizes are weighted. Almost all states have weighted size 1. One with very many predecessors has more,
 // because renumbering it would touch them all. Size 1 therefore implies a single member, but a hot state that
@@ -36,14 +36,11 @@ struct Assignment {
   PackedId base;
   PackedId child_index;  ///< From 1, among the new blocks of the old one. 0 if the states keep their block.
   /// Of the new block. If there is none, kSingleton or else kLight, which stands for no change.
-  SizeClass size_class : 2;
-  /// Set for all keys of a subblock but one, whose rank adds the subblock's records to the certificate.
-  std::uint32_t is_duplicate : 1;
-  std::uint32_t radius : 29;  ///< The least Key::radius of the new block, or 0 if there is none.
+  SizeClass size_class;
 };
 
 /// The states keep their block, which may still split.
-inline constexpr Assignment kUnchangedAssignment{0, 0, SizeClass::kLight, 0, 0};
+inline constexpr Assignment kUnchangedAssignment{0, 0, SizeClass::kLight};
 
 /// The untouched remainder of `block` becomes a new block.
 struct RemainderMove {
@@ -72,7 +69,6 @@ struct Numbering {
                        NumberingDecision* decisions);
 
   StateCount heavy_block_size;
-  bool moves_remainders = true;
   StateCount split_block_count = 0;
   StateCount new_block_count = 0;
   StateCount renumbered_size = 0;  ///< Of all new blocks.
@@ -89,13 +85,12 @@ inline Numbering::Outcome Numbering::number_block(StateCount weighted_size, std:
     if (tally.largest_subblock_size > largest->largest_subblock_size) largest = &tally;
   }
   const auto has_remainder = static_cast<std::uint32_t>(remainder_size != 0);
-  const std::uint64_t bias = moves_remainders ? kRemainderBias : kNoState - remainder_size;
-  const auto has_retained_subblock =
-      static_cast<std::uint32_t>(largest->largest_subblock_size > remainder_size + has_remainder * bias);
+  const auto has_retained_subblock = static_cast<std::uint32_t>(
+      largest->largest_subblock_size > std::uint64_t{remainder_size} + has_remainder * kRemainderBias);
   const StateCount retained_size =
       select_value(has_retained_subblock != 0, largest->largest_subblock_size, remainder_size);
   const Assignment remainder_assignment{new_block_count - 1, has_remainder & has_retained_subblock,
-                                        classify_new_block(remainder_size, heavy_block_size), 0, 0};
+                                        classify_new_block(remainder_size, heavy_block_size)};
   StateCount child_count = remainder_assignment.child_index;
   for (const Tally& tally : tallies) {
     const StateCount retained_count = &tally == largest ? has_retained_subblock : 0;
@@ -113,9 +108,7 @@ inline Numbering::Outcome Numbering::number_block(StateCount weighted_size, std:
 Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,
                                     StateCount heavy_block_size);
 
-/// Returns the assignment of each key of `groups`, in the shape of the messages. In the cyclic order of the
-/// sources from `first_source`, each key of a subblock but the first is a duplicate.
-Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<Assignment> subblock_assignments,
-                               Rank first_source);
+/// Returns the assignment of each key of `groups`, in the shape of the messages.
+Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<const Assignment> subblock_assignments);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

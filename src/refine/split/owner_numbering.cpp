@@ -108,7 +108,7 @@ OwnerNumbering number_owned_blocks(const SplitScope& scope, std::span<StoredGrou
   const BlockLayout& layout = scope.block_table.get_layout();
   const std::span<StateId> sizes = scope.block_table.get_sizes();
   const Rank rank = scope.shard.rank;
-  OwnerNumbering result{.numbering = {scope.options.heavy_block_size, scope.moves_remainders}};
+  OwnerNumbering result{.numbering = {scope.options.heavy_block_size}};
   const auto number_block = [&](StateId& size, std::span<const Tally> tallies, NumberingDecision* decisions) {
     const Numbering::Outcome outcome = result.numbering.number_block(size, tallies, decisions);
     size = outcome.retained_size;

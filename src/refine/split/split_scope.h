@@ -13,7 +13,6 @@ struct SplitScope {
   BlockTable& block_table;
   KeyGrouper& grouper;
   SpillStore& store;
-  bool moves_remainders;  ///< See numbering.h. Requires a `block_table` with holders.
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

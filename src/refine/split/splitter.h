@@ -7,12 +7,12 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// What a rank keeps from one BlockSplit to the next.
 struct Splitter {
-  /// `context` and `block_table` outlive the splitter. See SplitScope for `moves_remainders`.
-  Splitter(const RefineContext& context, BlockTable& block_table, bool moves_remainders)
+  /// `context` and `block_table` outlive the splitter.
+  Splitter(const RefineContext& context, BlockTable& block_table)
       : coefficients(context.options, context.shard.shape.symbol_count),
         store(context.shard.memory),
         collector(context.shard, context.options, block_table.get_layout(), store),
-        scope{context.shard, context.options, block_table, grouper, store, moves_remainders} {}
+        scope{context.shard, context.options, block_table, grouper, store} {}
 
   /// Returns the keys of round 0. States with label 0 stay untouched, and so form the remainder of the root
   /// block. `find_position(index)` returns nothing for an unreachable state. `get_member` is that of

@@ -41,12 +41,12 @@ class HeavyTallies {
   void set_decisions(const BlockLayout& layout, const Outbox<HeavyDecision>& decisions);
 
   /// Returns 0 for a retained subblock. Requires set_decisions.
-  StateId get_child_index(HeavyPosition position) const {
+  ChildIndex get_child_index(HeavyPosition position) const {
     const Entry& entry = entries_[position.tally];
     const bool is_shifted =
         entry.decision.retains_subblock != 0 && position.ordinal >= entry.preferred_ordinal;
     if (is_shifted && position.ordinal == entry.preferred_ordinal) return 0;
-    return entry.decision.earlier_child_count + position.ordinal - (is_shifted ? 1 : 0);
+    return make_child_index(entry.decision.earlier_child_count + position.ordinal - (is_shifted ? 2 : 1));
   }
 
  private:

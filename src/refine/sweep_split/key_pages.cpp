@@ -29,16 +29,20 @@ std::uint32_t choose_slice_count(const Shard& shard, const RefineOptions& option
 }  // namespace
 
 KeyPages::KeyPages(const Shard& shard, const RefineOptions& options, const BlockLayout& layout,
-                   SpillStore& store)
+                   const SweepHash& hash, SpillStore& store)
     : shard_(shard),
       layout_(layout),
+      hash_(hash),
       store_(store),
       slice_count_(choose_slice_count(shard, options)),
       max_page_key_count_(
           std::min<std::size_t>(std::clamp(kPageKeysPerMessage * slice_count_ * shard.rank_count,
                                            kMinPageKeyCount, kMaxPageKeyCount),
                                 options.batch_record_count)),
-      max_page_state_count_(options.batch_record_count) {}
+      max_page_state_count_(options.batch_record_count),
+      stream_sizes_(get_stream(slice_count_, 0) + 1, 0) {
+  table_.reserve_keys(std::min<std::size_t>(max_page_key_count_, shard.local_state_count));
+}
 
 void KeyPages::add_states(std::span<const SweepKey> keys, const std::uint32_t* indexes) {
   if (table_.get_keys().size() + keys.size() > max_page_key_count_ ||
@@ -50,6 +54,7 @@ void KeyPages::add_states(std::span<const SweepKey> keys, const std::uint32_t* i
   } else {
     table_.append_keys(keys, key_indexes.data());
   }
+  find_streams(table_.get_keys().subspan(key_positions_.size()));
   states_.resize(states_.size() + keys.size());
   KeyedState* states = states_.end() - keys.size();
   for (std::size_t item = 0; item < keys.size(); ++item)
@@ -84,50 +89,58 @@ void KeyPages::close_page() {
   }
 
   Page& page = pages_.emplace_back();
-  sort_by_stream(page);
+  page.key_offsets = sort_by_stream();
   for (std::uint32_t slice = 0; slice < slice_count_; ++slice)
     page.slices.push_back(encode_slice(page, slice));
-  Buffer<KeyedState> states(states_.size());
   const std::uint32_t* positions = key_positions_.data();
   std::uint32_t seen_count = 0;
-  std::ranges::transform(states_, states.begin(), [&](KeyedState state) {
+  std::ranges::transform(states_, states_.begin(), [&](KeyedState state) {
     const auto is_first = static_cast<std::uint32_t>(state.key_index == seen_count);
     seen_count += is_first;
     return std::bit_cast<KeyedState>(
         pack_pair(positions[state.key_index] | (1 - is_first) << 31, state.index));
   });
-  page.states = store_.store_values(std::move(states));
-  states_.clear();
+  const std::size_t state_count = states_.size();
+  states_.shrink_to_fit();
+  page.states = store_.store_values(std::move(states_));
+  states_.reserve(state_count + KeyTable::kMaxBatchSize);
+  key_positions_.clear();
   table_.clear_keys();
 }
 
-/// A counting sort, so the states of each stream still ascend. Also replaces the light blocks by their slots.
-void KeyPages::sort_by_stream(Page& page) {
-  const std::span<SweepKey> keys = table_.get_keys();
-  key_positions_.resize(keys.size());
-  sorted_keys_.resize(keys.size());
-  const auto [positions, sorted_keys] = std::pair(key_positions_.data(), sorted_keys_.data());
+void KeyPages::find_streams(std::span<const SweepKey> keys) {
+  key_positions_.resize(key_positions_.size() + keys.size());
+  std::uint32_t* streams = key_positions_.end() - keys.size();
+  // A store to `streams` may alias any member, but no local variable.
+  const BlockOrder block_order = layout_;
   const RankShares& shares = shard_.placement.get_shares();
-  const auto select_slice = [slice_count = std::uint64_t{slice_count_}](std::uint32_t hash) {
-    return narrow_cast(hash * slice_count >> 32);
-  };
-  page.key_offsets.assign(get_stream(slice_count_, 0) + 1, 0);
+  const std::uint64_t slice_count = slice_count_;
+  const Rank rank_count = shard_.rank_count;
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    SweepKey& key = keys[index];
-    if (key.is_heavy()) {
-      const std::uint64_t hash = mix_bits(key.fingerprint + (key.block >> kHeavyRunBits));
-      positions[index] = get_stream(select_slice(get_low(hash)), shares.find_owner(get_high(hash), 32)) + 1;
-    } else {
-      const StateLocation owner = layout_.locate_block(BlockId(key.block));
-      key.block = owner.index;
-      positions[index] = get_stream(select_slice(hash_to_slot(owner.index >> kLightRunBits, 32)), owner.rank);
-    }
-    ++page.key_offsets[positions[index]];
+    const SweepKey& key = keys[index];
+    const std::uint64_t hash = mix_bits(select_value<std::uint64_t>(
+        key.is_heavy(), key.fingerprint + (key.block >> kHeavyRunBits), key.block >> kLightRunBits));
+    const std::uint32_t bucket = block_order.get_order_bucket(block_order.get_order(BlockId(key.block)));
+    const Rank receiver = shares.find_owner(
+        select_value<std::uint64_t>(key.is_heavy(), get_high(hash),
+                                    std::uint64_t{bucket} << (32 - block_order.get_bucket_bits())),
+        32);
+    streams[index] =
+        2 * (get_high(get_low(hash) * slice_count) * rank_count + receiver) + (key.is_heavy() ? 1 : 0);
   }
-  std::exclusive_scan(page.key_offsets.begin(), page.key_offsets.end(), page.key_offsets.begin(), 0U);
-  Buffer<std::uint32_t> cursors = page.key_offsets;
-  for (std::uint32_t index = 0; index < keys.size(); ++index)
-    sorted_keys[positions[index] = cursors[positions[index]]++] = index;
+  for (const std::uint32_t stream : std::span(streams, keys.size())) ++stream_sizes_[stream];
+}
+
+/// A counting sort, so the states of each stream still ascend. Returns Page::key_offsets.
+Buffer<std::uint32_t> KeyPages::sort_by_stream() {
+  sorted_keys_.resize(key_positions_.size());
+  std::exclusive_scan(stream_sizes_.begin(), stream_sizes_.end(), stream_sizes_.begin(), 0U);
+  Buffer<std::uint32_t> offsets = stream_sizes_;
+  const auto [cursors, sorted_keys] = std::pair(stream_sizes_.data(), sorted_keys_.data());
+  std::uint32_t index = 0;
+  for (std::uint32_t& position : key_positions_) sorted_keys[position = cursors[position]++] = index++;
+  std::ranges::fill(stream_sizes_, 0);
+  return offsets;
 }
 
 KeyPages::PageSlice KeyPages::encode_slice(const Page& page, std::uint32_t slice) {
@@ -144,11 +157,14 @@ KeyPages::PageSlice KeyPages::encode_slice(const Page& page, std::uint32_t slice
       section_.resize(count);
       SweepKey* output = section_.data();
       for (std::size_t position = first; position < first + count; ++position) {
-        __builtin_prefetch(
-            &keys[sorted_keys[std::min(position + kPrefetchDistance, sorted_keys.size() - 1)]]);
+        prefetch_to_l2(&keys[sorted_keys[std::min(position + kPrefetchDistance, sorted_keys.size() - 1)]]);
         *output++ = keys[sorted_keys[position]];
       }
-      codec_.append_keys(sections, receiver, section_);
+      if (!section_[0].is_heavy()) {
+        const BlockSlots slots = layout_.get_slots(receiver);
+        for (SweepKey& key : section_) key.block = slots.get_slot(slots.get_order(BlockId(key.block)));
+      }
+      codec_.append_keys(sections, receiver, section_, values_);
     });
     result.byte_offsets.push_back(narrow_cast(sections.size()));
   }
@@ -160,7 +176,7 @@ KeyPages::PageSlice KeyPages::encode_slice(const Page& page, std::uint32_t slice
 std::vector<Bytes> KeyPages::take_messages(SliceRange slices) {
   std::vector<Bytes> messages(shard_.rank_count);
   for (Rank receiver = 0; receiver < shard_.rank_count; ++receiver) {
-    std::size_t size = 0;
+    std::size_t size = 1;  // For an empty trailer.
     for (const Page& page : pages_) {
       for (std::uint32_t slice = slices.first; slice < slices.end; ++slice)
         size += page.slices[slice].byte_offsets[receiver + 1] - page.slices[slice].byte_offsets[receiver];

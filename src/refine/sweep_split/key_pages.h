@@ -34,7 +34,13 @@ class KeyPages {
   using PageVisitor = absl::FunctionRef<void(std::span<const KeyedState>, std::span<const SweepAssignment>)>;
 
   /// The arguments outlive this object.
-  KeyPages(const Shard& shard, const RefineOptions& options, const BlockLayout& layout, SpillStore& store);
+  KeyPages(const Shard& shard, const RefineOptions& options, const BlockLayout& layout, const SweepHash& hash,
+           SpillStore& store);
+
+  /// In a round with a closure, `values` has the value in the fingerprint of each state, until finish_keys.
+  void set_values(std::span<const ClosureValue> values) { values_ = values; }
+
+  const SweepHash& get_hash() const { return hash_; }
 
   /// Adds a key for each of at most KeyTable::kMaxBatchSize states. Their `indexes` ascend over all calls.
   void add_states(std::span<const SweepKey> keys, const std::uint32_t* indexes);
@@ -75,14 +81,17 @@ class KeyPages {
   }
   /// Calls `visit(first_key, key_count)` for the sections of `page` in `slice` that go to `receiver`.
   void for_each_section(const Page& page, std::uint32_t slice, Rank receiver, auto visit) const;
+  void find_streams(std::span<const SweepKey> keys);
   void close_page();
-  void sort_by_stream(Page& page);
+  Buffer<std::uint32_t> sort_by_stream();
   PageSlice encode_slice(const Page& page, std::uint32_t slice);
 
   const Shard& shard_;
   const BlockLayout& layout_;
+  const SweepHash& hash_;
   SpillStore& store_;
-  SectionCodec codec_{shard_};
+  SectionCodec codec_{shard_, hash_};
+  std::span<const ClosureValue> values_;
   std::uint32_t slice_count_;
   std::size_t max_page_key_count_;
   std::size_t max_page_state_count_;
@@ -93,8 +102,10 @@ class KeyPages {
   // Of the open page.
   KeyTable table_;
   Buffer<KeyedState> states_;
-  Buffer<std::uint32_t> key_positions_;  ///< By key: its index in the order of the streams.
-  Buffer<std::uint32_t> sorted_keys_;    ///< The inverse of `key_positions_`.
+  Buffer<std::uint32_t> stream_sizes_;
+  Buffer<std::uint32_t>
+      key_positions_;  ///< By key: its stream, and after sort_by_stream its index in their order.
+  Buffer<std::uint32_t> sorted_keys_;  ///< The inverse of `key_positions_`.
   Buffer<SweepKey> section_;
 };
 

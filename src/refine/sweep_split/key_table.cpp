@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "shard/gather.h"
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
@@ -48,7 +50,7 @@ void KeyTable::add_keys(std::span<const SweepKey> batch, std::uint32_t* key_inde
   std::array<std::uint64_t, kMaxBatchSize> hashes;
   for (std::size_t item = 0; item < batch.size(); ++item) {
     hashes[item] = hash_key(batch[item], table_bits);
-    __builtin_prefetch(&entries[get_high(hashes[item])], 1);
+    prefetch_to_l2(&entries[get_high(hashes[item])]);
   }
   for (const std::uint64_t hash : std::span(hashes).first(batch.size()))
     __builtin_prefetch(&keys[std::min((entries[get_high(hash)] ^ get_low(hash)) - 1, key_count)], 1);

@@ -18,6 +18,8 @@ class KeyTable {
   /// In the order of their first occurrence.
   std::span<SweepKey> get_keys() { return keys_; }
 
+  void reserve_keys(std::size_t count) { keys_.reserve(count + kMaxBatchSize); }
+
   /// Keeps the memory.
   void clear_keys();
 

@@ -4,7 +4,7 @@
 
 #include "base/plane_codec.h"
 #include "net/wire_fields.h"
-#include "refine/sweep_split/sweep_key.h"
+#include "refine/sweep_split/sweep_hash.h"
 #include "shard/shard.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -15,11 +15,16 @@ inline constexpr std::size_t kMaxSectionKeyCount = 4096;
 /// `peer` is the rank at the other end of a message. The read functions throw CorruptDataError.
 class SectionCodec {
  public:
-  explicit SectionCodec(const Shard& shard)
-      : shard_(shard), light_fingerprint_size_(get_light_fingerprint_size(shard.shape.state_count)) {}
+  /// The arguments outlive this object.
+  SectionCodec(const Shard& shard, const SweepHash& hash)
+      : shard_(shard),
+        hash_(hash),
+        light_fingerprint_size_(get_light_fingerprint_size(shard.shape.state_count)) {}
 
-  /// Requires 1 to kMaxSectionKeyCount `keys`, which are all heavy or all light.
-  void append_keys(Bytes& message, Rank peer, std::span<const SweepKey> keys);
+  /// Requires 1 to kMaxSectionKeyCount `keys`, which are all heavy or all light. `values` is empty, or
+  /// has the value in the fingerprint of each local state.
+  void append_keys(Bytes& message, Rank peer, std::span<const SweepKey> keys,
+                   std::span<const ClosureValue> values);
   /// The result is valid until the next call.
   std::span<SweepKey> read_keys(ByteReader& reader, Rank peer);
 
@@ -31,7 +36,7 @@ class SectionCodec {
   template <Serializable Record>
   void append_records(Bytes& message, Rank peer, std::span<const Record> records) const {
     append_varint(message, records.size());
-    append_words(message, is_local(peer), std::as_bytes(records), sizeof(Record) / sizeof(std::uint32_t));
+    is_local(peer) ? message.append(std::as_bytes(records)) : append_columns(message, records);
   }
 
   /// Appends to `records`. The sections after the end of a message are empty.
@@ -40,8 +45,8 @@ class SectionCodec {
     if (reader.get_remaining().empty()) return;
     const std::size_t count = read_index(reader, reader.get_remaining().size() * kPlaneBlockSize);
     records.resize(records.size() + count);
-    read_words(reader, is_local(peer), std::as_writable_bytes(std::span(records).last(count)),
-               sizeof(Record) / sizeof(std::uint32_t));
+    const std::span section = std::span(records).last(count);
+    is_local(peer) ? read_copy(reader, section) : read_columns(reader, section);
   }
 
  private:
@@ -50,28 +55,57 @@ class SectionCodec {
     PackedId first_state;
     PackedId weighted_size;
     std::uint32_t radius;
-    std::uint32_t entry;  ///< 0 for the next fingerprint of the section, or an earlier one, counted from 1.
+  };
+
+  /// The fingerprints of a section.
+  struct Dictionary {
+    void enter_fingerprints(std::size_t count, auto get_fingerprint);
+    std::size_t get_size() const { return fingerprints.size() - 1; }
+
+    Buffer<std::uint64_t> fingerprints;  ///< Most are distinct. The first is unused.
+    Buffer<std::uint32_t> entries;  ///< By key: the index of an earlier fingerprint, or 0 for the next one.
+    Buffer<std::uint16_t> table;
   };
 
   struct NewBlock {
     PackedId block;
-    PackedId child_index;
+    ChildIndex child_index;
     std::uint32_t radius;
   };
 
   bool is_local(Rank peer) const { return shard_.profile.shares_memory || peer == shard_.rank; }
   unsigned get_fingerprint_size(bool is_heavy) const { return is_heavy ? 8 : light_fingerprint_size_; }
-  static void append_words(Bytes& message, bool is_copied, ByteSpan records, std::size_t word_count);
-  static void read_words(ByteReader& reader, bool is_copied, std::span<std::byte> records,
-                         std::size_t word_count);
+  bool separate_values(std::span<const SweepKey> keys, std::span<const ClosureValue> values);
+  static void append_words(Bytes& message, ByteSpan records, std::size_t word_count);
+
+  template <typename Record>
+  static void append_columns(Bytes& message, std::span<const Record> records) {
+    append_words(message, std::as_bytes(records), sizeof(Record) / sizeof(std::uint32_t));
+  }
+
+  template <typename Record>
+  static void read_columns(ByteReader& reader, std::span<Record> records) {
+    constexpr std::size_t kWordCount = sizeof(Record) / sizeof(std::uint32_t);
+    if (records.empty()) return;
+    decode_plane_blocks(reader, kWordCount,
+                        {reinterpret_cast<std::uint32_t*>(records.data()), records.size() * kWordCount});
+  }
+
+  template <typename Record>
+  static void read_copy(ByteReader& reader, std::span<Record> records) {
+    std::ranges::copy(reader.read_bytes(records.size_bytes()), std::as_writable_bytes(records).data());
+  }
 
   const Shard& shard_;
+  const SweepHash& hash_;
   unsigned light_fingerprint_size_;
+  std::uint32_t unseparated_section_count_ = 0;  ///< So many further sections do not try separate_values.
   // The memory that the sections reuse.
   Buffer<SweepKey> keys_;
   Buffer<CodedKey> coded_keys_;
-  Buffer<std::uint64_t> fingerprints_;
-  Buffer<std::uint16_t> dictionary_;
+  Dictionary dictionary_;
+  Dictionary sum_dictionary_;
+  Buffer<ClosureValue> values_;
   Buffer<std::uint32_t> outcomes_;
   Buffer<NewBlock> new_blocks_;
 };

@@ -1,5 +1,7 @@
 #include "refine/sweep_split/subblock_finder.h"
 
+#include "shard/gather.h"
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
@@ -9,8 +11,8 @@ constexpr std::uint32_t kIsTouched = 1U << 31;
 constexpr std::uint32_t kIsInTable = 1U << 31;
 constexpr std::uint32_t kRemainderReference = UINT32_MAX;
 
-SweepSubblock make_subblock(const SweepKey& key, StateId child_index) {
-  return {key.first_state, child_index, key.weighted_size, key.radius, key.source};
+SweepSubblock make_subblock(const SweepKey& key, ChildIndex child_index) {
+  return {key.first_state, key.weighted_size, child_index, key.radius, key.source};
 }
 
 }  // namespace
@@ -34,7 +36,7 @@ void SubblockFinder::add_light_keys(std::span<SweepKey> batch, std::uint32_t* re
   StateId* const sizes = block_sizes_.data();
   for (const SweepKey& key : batch) {
     if (key.block >= block_sizes_.size()) throw CorruptDataError("key names a block of another rank");
-    __builtin_prefetch(&sizes[key.block], 1);
+    prefetch_to_l2(&sizes[key.block]);
   }
   std::uint32_t block_count = narrow_cast(light_blocks_.size());
   light_blocks_.resize(block_count + batch.size());
@@ -103,7 +105,7 @@ FoundSubblocks SubblockFinder::find_subblocks(HeavyTallies& tallies) && {
   }
   for (std::uint32_t index = 0; index < others.size(); ++index) {
     const SweepKey& other = others[index];
-    StateId child_index = 1;
+    ChildIndex child_index = 1;
     if (other.is_heavy()) {
       found.heavy_subblocks.push_back({block_count + index, tallies.add_subblock(other)});
     } else if (const LightBlock& block = light_blocks_[other.block];

@@ -9,8 +9,9 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 /// The touched members of one block that have one fingerprint.
 struct SweepSubblock {
   StateId first_state;  ///< The least member.
-  StateId child_index;  ///< 0 if it retains the block's number. In a heavy block, 1 until the owner decides.
   StateCount weighted_size;
+  ChildIndex
+      child_index;  ///< 0 if it retains the block's number. In a heavy block, 1 until the owner decides.
   Radius radius;
   CompactRank source;  ///< The rank of `first_state`.
 };

@@ -10,30 +10,35 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 class SweepHash {
  public:
   SweepHash(const RefineOptions& options, const Shape& shape)
-      : symbols_(shape.symbol_count),
-        value_coefficient_(static_cast<std::uint64_t>(draw_hash_coefficient(options, shape.symbol_count)) |
+      : value_coefficient_(static_cast<std::uint64_t>(draw_hash_coefficient(options, shape.symbol_count)) |
                            1),
         light_mask_(~std::uint64_t{0} << (64 - 8 * get_light_fingerprint_size(shape.state_count)) &
-                    ~std::uint64_t{1}) {
+                    ~std::uint64_t{1}) {}
+
+  static Buffer<std::uint64_t> draw_symbol_coefficients(const RefineOptions& options, const Shape& shape) {
+    Buffer<std::uint64_t> coefficients(shape.symbol_count);
     for (std::uint32_t symbol = 0; symbol < shape.symbol_count; ++symbol)
-      symbols_[symbol] = static_cast<std::uint64_t>(draw_hash_coefficient(options, symbol));
+      coefficients[symbol] = static_cast<std::uint64_t>(draw_hash_coefficient(options, symbol));
+    return coefficients;
   }
 
-  std::span<const std::uint64_t> get_symbol_coefficients() const { return symbols_; }
+  /// Returns SweepKey::fingerprint. The two terms are truncated separately, so that a message can have either
+  /// the result, or the `value` and the result without it.
+  std::uint64_t make_fingerprint(std::uint64_t row_sum, std::uint64_t value, bool is_heavy) const {
+    return (row_sum & get_mask(is_heavy)) + hash_value(value, is_heavy) + std::uint64_t{is_heavy};
+  }
 
-  /// A bijection that keeps 0. The shift carries a difference in the high bits into all bits of the product.
-  std::uint64_t hash_value(std::uint64_t value) const {
+  /// Returns 0 for 0. The shift carries a difference in the high bits into all bits of the product.
+  std::uint64_t hash_value(std::uint64_t value, bool is_heavy) const {
     value *= 0x9E3779B97F4A7C15;
-    return (value ^ value >> 32) * value_coefficient_;
-  }
-
-  /// Returns SweepKey::fingerprint.
-  std::uint64_t truncate_sum(std::uint64_t sum, bool is_heavy) const {
-    return select_value(is_heavy, sum | 1, sum & light_mask_);
+    return (value ^ value >> 32) * value_coefficient_ & get_mask(is_heavy);
   }
 
  private:
-  Buffer<std::uint64_t> symbols_;
+  std::uint64_t get_mask(bool is_heavy) const {
+    return select_value(is_heavy, ~std::uint64_t{1}, light_mask_);
+  }
+
   std::uint64_t value_coefficient_;
   std::uint64_t light_mask_;
 };

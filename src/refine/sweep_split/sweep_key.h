@@ -45,11 +45,9 @@ constexpr bool is_preferred_subblock(StateCount size, StateId first_state, State
 struct SweepAssignment {
   bool has_new_block() const { return child_index != 0; }
 
-  PackedId block;  ///< Only if has_new_block.
-  /// Distinct for the new blocks of one old block, and small. 0 if the states keep their block. Unlike the
-  /// block, it depends on the ranks.
-  PackedId child_index;
-  Radius radius;  ///< The least of the new block, or 0 if there is none.
+  PackedId block;          ///< Only if has_new_block.
+  ChildIndex child_index;  ///< 0 if the states keep their block.
+  Radius radius;           ///< The least of the new block, or 0 if there is none.
   /// The SizeClass of the new block. If there is none, kSingleton or else kLight, which stands for no change.
   std::uint8_t size_class;
   std::uint8_t is_duplicate;  ///< Whether another key has the least member of the subblock.

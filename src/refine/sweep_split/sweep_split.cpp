@@ -26,23 +26,45 @@ struct Inbox {
   std::vector<ByteReader> readers{delivery.messages.begin(), delivery.messages.end()};
 };
 
+/// Appends `trailer`, and then its size as a varint whose bytes are reversed.
+void append_trailer(Bytes& message, ByteSpan trailer) {
+  Bytes size;
+  append_varint(size, trailer.size());
+  std::ranges::reverse(size);
+  message.reserve(message.size() + trailer.size() + size.size());
+  message.append(trailer);
+  message.append(size);
+}
+
+/// The inverse of append_trailer. An empty `message` has an empty trailer. Throws CorruptDataError.
+Bytes take_trailer(Bytes& message) {
+  if (message.empty()) return {};
+  Bytes last_bytes(ByteSpan(message).last(std::min(message.size(), kMaxVarint32Size)));
+  std::ranges::reverse(last_bytes);
+  ByteReader reader(last_bytes);
+  const std::size_t size = read_varint(reader);
+  const std::size_t end = message.size() - last_bytes.size() + reader.get_remaining().size();
+  if (size > end) throw CorruptDataError("message is shorter than its trailer");
+  Bytes trailer(ByteSpan(message).subspan(end - size, size));
+  message.resize(end - size);
+  return trailer;
+}
+
 class SweepSplit {
  public:
   SweepSplit(const Shard& shard, const RefineOptions& options, KeyPages& keys, BlockTable& block_table,
              SpillStore& store)
       : shard_(shard), options_(options), keys_(keys), block_table_(block_table), store_(store) {}
 
-  SweepTotals run_split(BlockId next_block, Piggyback& piggyback) {
+  SweepTotals run_split(BlockId next_block, RoundLog& log) {
+    const std::uint32_t slice_count = keys_.get_slice_count();
     const std::uint32_t batch_count = choose_batch_count();
     for (std::uint32_t batch = 0; batch < batch_count; ++batch) {
-      receive_keys({keys_.get_slice_count() * batch / batch_count,
-                    keys_.get_slice_count() * (batch + 1) / batch_count});
+      receive_keys({slice_count * batch / batch_count, slice_count * (batch + 1) / batch_count},
+                   batch == 0 ? &log : nullptr);
     }
     number_subblocks(next_block);
-    for (ReceivedBatch& batch : batches_) {
-      Piggyback empty_piggyback{.messages = std::vector<Bytes>(shard_.rank_count)};
-      answer_keys(batch, &batch == &batches_.back() ? piggyback : empty_piggyback);
-    }
+    for (ReceivedBatch& batch : batches_) answer_keys(batch, &batch == &batches_.back() ? &log : nullptr);
     return totals_;
   }
 
@@ -56,18 +78,35 @@ class SweepSplit {
                                                keys_.get_slice_count()));
   }
 
-  /// Collective. Omits the messages that have only the one byte of each of `empty_section_count` sections.
-  Inbox exchange_sections(std::vector<Bytes> messages, std::size_t empty_section_count,
-                          const Summary& summary) const {
+  /// Collective. Omits the messages that have only the one byte of each of `empty_section_count` sections. If
+  /// `log` is not null, its piggyback follows the messages.
+  Inbox exchange_sections(std::vector<Bytes> messages, std::size_t empty_section_count, std::uint64_t counter,
+                          RoundLog* log = nullptr) const {
     for (Bytes& message : messages) {
       if (message.size() == empty_section_count) message = {};
     }
-    return {shard_.communicator.exchange_bytes(std::move(messages), 0, {.summary = summary})};
+    if (log == nullptr)
+      return {shard_.communicator.exchange_bytes(std::move(messages), 0, {.summary = {counter}})};
+
+    Piggyback piggyback = log->prepare_piggyback();
+    for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
+      if (!messages[rank].empty() || !piggyback.messages[rank].empty())
+        append_trailer(messages[rank], piggyback.messages[rank]);
+    }
+    Delivery<std::byte> delivery =
+        shard_.communicator.exchange_bytes(std::move(messages), 0, {.summary = {counter, piggyback.flags}});
+    for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
+      piggyback.messages[rank] = take_trailer(delivery.messages[rank]);
+      piggyback.flags |= get_low_bits(delivery.summaries[rank][1]);
+    }
+    piggyback.is_delivered = true;
+    log->receive_piggyback(std::move(piggyback));
+    return {std::move(delivery)};
   }
 
   /// Collective.
-  void receive_keys(SliceRange slices) {
-    Inbox inbox = exchange_sections(keys_.take_messages(slices), 0, {keys_.get_touched_count()});
+  void receive_keys(SliceRange slices, RoundLog* log) {
+    Inbox inbox = exchange_sections(keys_.take_messages(slices), 0, keys_.get_touched_count(), log);
     totals_.touched_count = to_id(sum_summaries(inbox.delivery.summaries, 0));
     SubblockFinder finder(block_table_.get_sizes());
     Outbox<std::uint32_t> section_sizes(shard_.rank_count);
@@ -108,13 +147,13 @@ class SweepSplit {
     const BlockLayout& layout = block_table_.get_layout();
     std::vector<Bytes> messages = encode_sections(heavy_tallies_.list_tallies(layout, shard_.rank_count));
     numbers_.append_requests(messages);
-    Inbox requests = exchange_sections(std::move(messages), 1, {});
+    Inbox requests = exchange_sections(std::move(messages), 1, 0);
     const HeavyOutcome outcome = decide_heavy_blocks(read_sections<HeavyTally>(requests), block_table_);
     messages = encode_sections(outcome.decisions);
     numbers_.answer_requests(requests.readers, outcome.retained_states, messages);
     requests = {};
     Inbox replies =
-        exchange_sections(std::move(messages), 4, {light_renumbered_size_ + outcome.renumbered_size});
+        exchange_sections(std::move(messages), 4, light_renumbered_size_ + outcome.renumbered_size);
     heavy_tallies_.set_decisions(layout, read_sections<HeavyDecision>(replies));
     totals_.new_block_count = numbers_.read_replies(replies.readers, next_block);
     totals_.renumbered_size = to_id(sum_summaries(replies.delivery.summaries, 0));
@@ -130,7 +169,7 @@ class SweepSplit {
       const SweepSubblock& subblock = subblocks[index];
       SizeClass size_class = subblock.weighted_size == 1 ? SizeClass::kSingleton : SizeClass::kLight;
       BlockId block = kRootBlock;
-      StateId child_index = subblock.child_index;
+      ChildIndex child_index = subblock.child_index;
       if (child_index != 0) {
         block = numbers_.take_block(subblock);
         if (next_heavy != heavy_subblocks.end() && next_heavy->index == index)
@@ -159,7 +198,7 @@ class SweepSplit {
       for (const std::uint32_t key_count : batch.section_sizes[source]) {
         section.resize(key_count);
         for (SweepAssignment& assignment : section) {
-          __builtin_prefetch(
+          prefetch_to_l2(
               &subblocks[key_subblocks[std::min(key + kPrefetchDistance, key_subblocks.size() - 1)]]);
           NumberedSubblock& subblock = subblocks[key_subblocks[key++]];
           const bool is_duplicate = subblock.source != source;
@@ -173,24 +212,16 @@ class SweepSplit {
   }
 
   /// Collective.
-  void answer_keys(ReceivedBatch& batch, Piggyback& piggyback) {
+  void answer_keys(ReceivedBatch& batch, RoundLog* log) {
     Outbox<BlockMemberCount> member_counts(shard_.rank_count);
     Buffer<NumberedSubblock> subblocks = assign_subblocks(batch, member_counts);
     std::vector<Bytes> messages = encode_sections(std::exchange(member_counts, {}));
-    for (Rank rank = 0; rank < shard_.rank_count; ++rank)
-      append_sized_bytes(messages[rank], std::exchange(piggyback.messages[rank], {}));
     append_assignments(batch, subblocks, messages);
     subblocks = {};
 
-    Inbox inbox = exchange_sections(std::move(messages), 2, {piggyback.flags});
+    Inbox inbox = exchange_sections(std::move(messages), 1, 0, log);
     for (const Buffer<BlockMemberCount>& message : read_sections<BlockMemberCount>(inbox))
       block_table_.add_blocks(message);
-    piggyback.is_delivered = true;
-    for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
-      piggyback.flags |= get_low_bits(inbox.delivery.summaries[rank][0]);
-      if (!inbox.readers[rank].get_remaining().empty())
-        piggyback.messages[rank] = Bytes(read_sized_bytes(inbox.readers[rank]));
-    }
     keys_.read_replies(batch.slices, inbox.readers);
   }
 
@@ -199,7 +230,7 @@ class SweepSplit {
   KeyPages& keys_;
   BlockTable& block_table_;
   SpillStore& store_;
-  SectionCodec codec_{shard_};
+  SectionCodec codec_{shard_, keys_.get_hash()};
   HeavyTallies heavy_tallies_;
   BlockNumbers numbers_{shard_, codec_};
   std::vector<ReceivedBatch> batches_;
@@ -210,9 +241,8 @@ class SweepSplit {
 }  // namespace
 
 SweepTotals split_sweep_keys(const Shard& shard, const RefineOptions& options, KeyPages& keys,
-                             BlockTable& block_table, SpillStore& store, BlockId next_block,
-                             Piggyback& piggyback) {
-  return SweepSplit(shard, options, keys, block_table, store).run_split(next_block, piggyback);
+                             BlockTable& block_table, SpillStore& store, BlockId next_block, RoundLog& log) {
+  return SweepSplit(shard, options, keys, block_table, store).run_split(next_block, log);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -9,8 +9,8 @@
 // them can spill.
 #pragma once
 
+#include "refine/rounds/round_log.h"
 #include "refine/split/block_table.h"
-#include "refine/split/piggyback.h"
 #include "refine/sweep_split/key_pages.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -23,9 +23,8 @@ struct SweepTotals {
 };
 
 /// Collective. Gives the finished `keys` their assignments, with new blocks from `next_block` on, and updates
-/// `block_table`, which has no holders. Delivers `piggyback`.
+/// `block_table`, which has no holders. The first and the last exchange each carry a piggyback of `log`.
 SweepTotals split_sweep_keys(const Shard& shard, const RefineOptions& options, KeyPages& keys,
-                             BlockTable& block_table, SpillStore& store, BlockId next_block,
-                             Piggyback& piggyback);
+                             BlockTable& block_table, SpillStore& store, BlockId next_block, RoundLog& log);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
