@@ -29,6 +29,15 @@ paths:
       responses:
         "200": {description: The script that refreshes the status page., content: {text/javascript: {}}}
         default: *error
+  /healthz:
+    get:
+      operationId: get_health
+      description: Needs no token.
+      security: []
+      responses:
+        "200": {description: The node has a quorum and serves jobs., content: {text/plain: {}}}
+        "503": {description: "It has no quorum, drains, is on standby or is removed.", content: {text/plain: {}}}
+        default: *error
   /metrics:
     get:
       operationId: get_metrics
@@ -261,8 +270,9 @@ paths:
         - {name: id_bits, in: query, description: The bits of a state in the engine; 64 is for tests., schema: {enum: [32, 64], default: 32}}
         - name: priority
           in: query
-          description: A job runs before those of lower priority, and interrupts them.
+          description: A job runs before those of lower priority, and takes their nodes.
           schema: {type: integer, format: int32, default: 0}
+        - {name: change_priority, in: query, description: "If 1, `priority` also applies to a queued or stalled job that is already sealed.", schema: {enum: [0, 1], default: 0}}
         - name: expect_input_digest
           in: query
           description: >-
@@ -494,7 +504,7 @@ components:
           items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
         numbering_digest: &digest {type: [string, "null"], pattern: "^[0-9a-f]{16}$"}
         priority: {type: integer}
-        queue_position: {type: [integer, "null"], description: "Of a queued job; 1 runs next."}
+        queue_position: {type: [integer, "null"], description: "Of a queued job; 1 gets nodes first."}
         worker_count: {type: integer}
         workers: {type: array, items: {type: integer}, description: Node IDs.}
         slow_nodes:
@@ -549,6 +559,7 @@ components:
               removed: {type: boolean}
               retired: {type: boolean, description: "The node has stayed down, and counts in no majority until it returns."}
               voter: {type: boolean, description: The node runs an etcd member.}
+              job: {type: string, description: The job for which the node computes. Absent if there is none.}
               host: {type: string}
               zone: {type: string}
               thread_count: {type: integer}

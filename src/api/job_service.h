@@ -38,6 +38,8 @@ struct SubmitOptions {
   JumpMode jump_mode = JumpMode::kAutomatic;
   IdWidth min_id_width = IdWidth::k32;
   std::int32_t priority = 0;  ///< A job interrupts one of lower priority.
+  bool changes_priority =
+      false;  ///< Whether `priority` also applies to a waiting job that is already sealed.
   /// If not 0, the job must have this ID. It identifies the input of a job that create_job made.
   JobId job_id = 0;
   /// Likewise, but the client has only looked it up, so that a delayed request cannot affect a later job. It

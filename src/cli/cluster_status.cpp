@@ -37,6 +37,12 @@ std::string format_problems(const json& status) {
   return text;
 }
 
+std::string describe_work(const json& node, const json& status) {
+  if (!node.contains("job")) return {};
+  return fmt::format("{}worker of {}", node.at("id") == status.at("coordinator") ? " " : "",
+                     node.value("job", ""));
+}
+
 void print_cluster_table(const json& status) {
   constexpr std::string_view kRowFormat = "{:>4}  {:<24} {:<12} {:<8} {:<13} {}\n";
   fmt::print(kRowFormat, "ID", "HOST", "ZONE", "VERSION", "STATE", "ROLES");
@@ -44,9 +50,10 @@ void print_cluster_table(const json& status) {
   for (const json& node : status.at("nodes")) {
     fmt::print(kRowFormat, node.at("id").dump(), node.value("host", ""), node.value("zone", ""),
                node.value("version", "?"), node.value("state", "?"),
-               fmt::format("{}{}{}", node.value("retired", false) ? "retired " : "",
+               fmt::format("{}{}{}{}", node.value("retired", false) ? "retired " : "",
                            node.at("voter") ? "voter " : "",
-                           node.at("id") == status.at("coordinator") ? "coordinator" : ""));
+                           node.at("id") == status.at("coordinator") ? "coordinator" : "",
+                           describe_work(node, status)));
     unrecoverable_count += node.value("unrecoverable_fragment_count", std::uint64_t{0});
   }
   fmt::print("fully_redundant: {}", status.at("fully_redundant").get<bool>());

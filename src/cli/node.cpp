@@ -25,6 +25,18 @@ void make_logging_asynchronous() {
       spdlog::async_overflow_policy::overrun_oldest));
 }
 
+/// Lets the node's job commit and continue elsewhere. A further signal ends the wait.
+void drain_node(Node& node, const sigset_t& stop_signals) {
+  /// Leaves 5 s of the documented 20 to stop the services.
+  constexpr std::chrono::seconds kMaxDrainDuration{15};
+  constexpr timespec kPollInterval{.tv_nsec = 20'000'000};
+  node.begin_drain();
+  const auto deadline = Clock::now() + kMaxDrainDuration;
+  while (!node.can_stop() && !node.needs_restart() && Clock::now() < deadline) {
+    if (sigtimedwait(&stop_signals, nullptr, &kPollInterval) > 0) return;
+  }
+}
+
 /// Returns false after one of `stop_signals`, and true if the services must start again. `config` then has
 /// the present tokens.
 bool run_services(NodeConfig& config, const sigset_t& stop_signals) {
@@ -32,7 +44,9 @@ bool run_services(NodeConfig& config, const sigset_t& stop_signals) {
   Node node(config);
   release_read_only_pages();
   while (!node.needs_restart()) {
-    if (sigtimedwait(&stop_signals, nullptr, &kPollInterval) > 0) return false;
+    const int signal_number = sigtimedwait(&stop_signals, nullptr, &kPollInterval);
+    if (signal_number == SIGTERM) drain_node(node, stop_signals);
+    if (signal_number > 0) return false;
   }
   spdlog::info("event=services_restarting: etcd may lack writes that this node has seen");
   config.tokens = node.get_tokens();
@@ -59,7 +73,8 @@ void run_node(const std::string& config_file) {
 }  // namespace
 
 void add_node_command(CLI::App& app) {
-  CLI::App* command = app.add_subcommand("node", "Run one node of a cluster until SIGTERM or SIGINT");
+  CLI::App* command =
+      app.add_subcommand("node", "Run one node of a cluster until SIGTERM drains it or SIGINT stops it");
   const CLI::Option* config =
       command->add_option("--config", "The node's node.toml")->type_name("FILE")->required();
   command->callback([config] { run_node(config->as<std::string>()); });

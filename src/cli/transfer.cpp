@@ -245,7 +245,9 @@ void add_submit_command(CLI::App& app) {
   command.add_flag("--wait", options.should_wait, "Show the job's progress until it ends");
   command
       .add_option("--priority", options.submission.priority,
-                  "A job runs before those of lower priority, and interrupts them")
+                  "A job runs before those of lower priority, and takes their nodes. Also changes the "
+                  "priority of a waiting job")
+      ->each([&submission = options.submission](const std::string&) { submission.changes_priority = true; })
       ->capture_default_str();
   add_jumps_option(command, options.submission.jump_mode);
   add_id_bits_option(command, options.submission.min_id_width);

@@ -126,6 +126,7 @@ json ApiClient::submit_job(const std::string& name, const SubmitOptions& options
   std::string target = make_job_target(
       name, "/submit?job_id={}&observed_job_id={}&workers={}&jumps={}&priority={}", options.job_id,
       options.observed_job_id, options.worker_count, jump_mode->first, options.priority);
+  if (options.changes_priority) target += "&change_priority=1";
   if (options.min_id_width == IdWidth::k64) target += "&id_bits=64";
   if (options.expected_input_digest)
     target += "&expect_input_digest=" + format_digest(*options.expected_input_digest);

@@ -76,6 +76,15 @@ std::vector<VoterReport> fetch_reports(const NodeContext& context, const Cluster
   return fetch_voter_reports(context.transport, addresses);
 }
 
+/// Returns the job for which each busy node computes.
+std::map<NodeId, std::string> list_job_names(const JobSnapshot& snapshot) {
+  std::map<NodeId, std::string> names;
+  for (const Job* job : snapshot.list_jobs_with_epoch()) {
+    for (const Participant& worker : job->record.plan.participants) names[worker.node] = job->name;
+  }
+  return names;
+}
+
 /// A lease outlasts the quorum by seconds, and a voter's node may reply although its member is down.
 bool has_quorum(EtcdClient& etcd) try {
   confirm_quorum(etcd);
@@ -107,6 +116,8 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   }
   const AuditRecord audit = get_audit_record(context.membership);
 
+  const std::map<NodeId, std::string> job_names = list_job_names(*context.mirror.get_snapshot());
+
   json nodes = json::array();
   const std::vector<std::string> redundancy_problems =
       list_redundancy_problems(view, statuses, audit, *context.mirror.get_snapshot());
@@ -117,6 +128,7 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
     json& description = nodes.emplace_back(describe_node(node));
     if (statuses.contains(node_id)) description.update(describe_status(statuses.at(node_id)));
     description["state"] = get_node_state(node, is_connected, statuses.contains(node_id));
+    if (is_connected && job_names.contains(node_id)) description["job"] = job_names.at(node_id);
     if (!is_connected)
       description.update({{"healthy", false}, {"has_lease", false}, {"fully_redundant", false}});
   }

@@ -25,11 +25,11 @@ Node::Node(NodeConfig config)
       mirror_(membership_),
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
       worker_(context_, groups_),
-      scheduler_(context_, worker_, write_barrier_,
+      status_poller_(context_),
+      scheduler_(context_, worker_, write_barrier_, status_poller_,
                  [this](const Job& job) {
                    return get_audit_record(membership_).get_readability(job) == Readability::kLost;
                  }),
-      status_poller_(context_),
       garbage_collection_("garbage collection", 200ms, [this] { collect_garbage(); }),
       maintenance_("maintenance", 2s, [this] { run_coordinator_maintenance(); }),
       job_service_(create_published_job_service(create_job_service(context_, status_poller_, write_barrier_),
@@ -42,7 +42,7 @@ Node::Node(NodeConfig config)
                     }),
       api_server_({config_.listen_host, config_.address.api_port,
                    read_file(config_.credentials.certificate_file), read_file(config_.credentials.key_file)},
-                  access_, *job_service_) {
+                  access_, *job_service_, [this] { return is_healthy(); }) {
   spdlog::info("event=node_started node={} version={} api_url={} thread_count={} memory_limit_bytes={}",
                config_.address.id, config_.program_version, config_.address.get_api_url(),
                config_.thread_count, config_.memory_limit_bytes);
@@ -51,6 +51,20 @@ Node::Node(NodeConfig config)
 Node::~Node() {
   spdlog::info("event=node_stopping node={}", config_.address.id);
   mirror_.interrupt_waits();
+}
+
+void Node::begin_drain() {
+  spdlog::info("event=node_draining node={}", config_.address.id);
+  worker_.begin_drain();
+}
+
+bool Node::can_stop() const {
+  return worker_.find_own_job(*mirror_.get_snapshot()) == nullptr || !membership_.is_connected();
+}
+
+bool Node::is_healthy() const {
+  return membership_.is_connected() && membership_.get_view()->is_healthy(config_.address.id) &&
+         !worker_.is_draining();
 }
 
 void Node::collect_garbage() {

@@ -30,7 +30,14 @@ class Node {
   /// The last valid ones of node.toml.
   AccessTokens get_tokens() { return access_.get_tokens(); }
 
+  /// Precedes a stop. See Worker::begin_drain.
+  void begin_drain();
+  /// Whether the node computes in no epoch, or cannot learn of the next one.
+  bool can_stop() const;
+
  private:
+  /// Whether the node serves requests about jobs, and is not about to stop.
+  bool is_healthy() const;
   void collect_garbage();
   void run_coordinator_maintenance();
 
@@ -52,8 +59,8 @@ class Node {
   PublicationService publication_service_{context_, record_store_};
   PublicationClient publications_{context_};
   Worker worker_;
-  Scheduler scheduler_;
   StatusPoller status_poller_;
+  Scheduler scheduler_;
   DataAuditor data_auditor_{context_, status_poller_};
   NodeDrainer node_drainer_{context_, status_poller_};
   SegmentCollector segment_collector_{context_, publications_};

@@ -108,7 +108,9 @@ class NodeJobService : public JobService {
     const Job job =
         read_job(node_.etcd, name, options.job_id != 0 ? options.job_id : options.observed_job_id);
     reject_unreadable_job(name, job.id, Readability::kLost);
-    return report_current_job(seal_job(node_, status_poller_, stores_, job, options));
+    Job sealed_job = seal_job(node_, status_poller_, stores_, job, options);
+    if (options.changes_priority) change_priority(sealed_job, options.priority);
+    return report_current_job(std::move(sealed_job));
   }
 
   nlohmann::json get_status(const std::string& name) override {
@@ -205,6 +207,18 @@ class NodeJobService : public JobService {
   bool is_coordinator() const override { return node_.is_coordinator(); }
 
  private:
+  /// Leaves a running job as it is, because a change of its record would end its epoch.
+  void change_priority(Job& job, std::int32_t priority) const {
+    while (job.record.is_waiting() && job.record.specification.priority != priority) {
+      JobUpdate update{.record = job.record};
+      update.record->specification.priority = priority;
+      const UpdateOutcome outcome = update_job(node_.etcd, job, std::move(update));
+      if (outcome == UpdateOutcome::kApplied)
+        spdlog::info("event=priority_changed job={} priority={}", job.name, priority);
+      if (outcome == UpdateOutcome::kFenced) job = read_job(node_.etcd, job.name, job.id);
+    }
+  }
+
   /// Throws if the last audit found the job's data `threshold` or worse.
   void reject_unreadable_job(const std::string& name, JobId job_id, Readability threshold) const {
     const auto snapshot = node_.mirror.get_snapshot();

@@ -41,17 +41,18 @@ double find_last_end_time(const JobSnapshot& snapshot, JobState state) {
   return time;
 }
 
-void add_job_progress(const Job& job, std::vector<MetricSample>& samples) {
+void add_job_progress(const Job& job, const std::string& labels, std::vector<MetricSample>& samples) {
   samples.insert(
       samples.end(),
-      {make_sample("job_round", "Rounds executed by the running job.", job.progress.current.round),
-       make_sample("job_committed_round", "Rounds committed by the running job.",
+      {make_sample("job_round" + labels, "Rounds executed by a running job.", job.progress.current.round),
+       make_sample("job_committed_round" + labels, "Rounds committed by a running job.",
                    job.progress.committed_round),
-       make_sample("job_blocks", "Blocks of the running job.", job.progress.current.block_count),
-       make_sample("job_states", "Input states of the running job.",
+       make_sample("job_blocks" + labels, "Blocks of a running job.", job.progress.current.block_count),
+       make_sample("job_states" + labels, "Input states of a running job.",
                    job.record.specification.shape.state_count),
-       make_sample("job_workers", "Nodes that compute the running job.", job.record.plan.participants.size()),
-       make_sample("job_recoveries", "Recoveries of the running job.", job.record.recovery_count)});
+       make_sample("job_workers" + labels, "Nodes that compute a running job.",
+                   job.record.plan.participants.size()),
+       make_sample("job_recoveries" + labels, "Recoveries of a running job.", job.record.recovery_count)});
 }
 
 void add_unfinished_job(EtcdClient& etcd, const Job& mirrored, std::vector<MetricSample>& samples) {
@@ -66,7 +67,7 @@ void add_unfinished_job(EtcdClient& etcd, const Job& mirrored, std::vector<Metri
       make_sample("job_last_progress_timestamp_seconds" + labels,
                   "When a running or stalled job last committed a checkpoint, or else started.",
                   std::max({job->progress.committed_at, job->record.started_at, job->record.submitted_at})));
-  if (mirrored.record.has_epoch()) add_job_progress(*job, samples);
+  if (mirrored.record.has_epoch()) add_job_progress(*job, labels, samples);
 }
 
 /// Throws UnavailableError if etcd has no quorum.

@@ -6,6 +6,7 @@
 
 #include "api/job_name.h"
 #include "api/protocol.h"
+#include "base/serialization.h"
 #include "server/limits.h"
 #include "server/routes.h"
 
@@ -32,14 +33,24 @@ const Route& find_route(std::string_view method, std::string_view path) {
   throw HttpError(status, fmt::format("no route for {} {}", method, path));
 }
 
+HttpResponse make_health_response(bool is_healthy) {
+  HttpResponse response{is_healthy ? http_status::kOk : http_status::kServiceUnavailable, "text/plain"};
+  response.body.append(view_as_bytes(is_healthy ? "ok\n" : "unavailable\n"));
+  return response;
+}
+
 }  // namespace
 
-ApiServer::ApiServer(const ListenerOptions& options, AccessControl& access, JobService& service)
+ApiServer::ApiServer(const ListenerOptions& options, AccessControl& access, JobService& service,
+                     std::function<bool()> is_healthy)
     : access_(access),
       service_(service),
+      is_healthy_(std::move(is_healthy)),
       http_server_(options, [this](const RequestHeader& header) { return route_request(header); }) {}
 
 RequestHandler ApiServer::route_request(const RequestHeader& header) const {
+  if (header.method == "GET" && header.target.substr(0, header.target.find('?')) == "/healthz")
+    return {.public_response = make_health_response(is_healthy_())};
   access_.authorize_request(header);
   std::pair<std::string, std::string> target = absl::StrSplit(header.target, absl::MaxSplits('?', 1));
   auto& [path, query] = target;

@@ -11,7 +11,10 @@ namespace dfamin {
 /// Serves `service` from construction to destruction. `access` and `service` must outlive it.
 class ApiServer {
  public:
-  ApiServer(const ListenerOptions& options, AccessControl& access, JobService& service);
+  /// `is_healthy` answers /healthz, and must not block.
+  ApiServer(
+      const ListenerOptions& options, AccessControl& access, JobService& service,
+      std::function<bool()> is_healthy = [] { return true; });
 
   std::uint16_t get_port() const { return http_server_.get_port(); }
 
@@ -20,6 +23,7 @@ class ApiServer {
 
   AccessControl& access_;
   JobService& service_;
+  const std::function<bool()> is_healthy_;
   mutable std::atomic<std::size_t> long_poll_count_ = 0;
   HttpServer http_server_;  ///< Last, so that it stops first.
 };

@@ -119,6 +119,10 @@ class Connection {
     is_script_request_ =
         request.count("X-Requested-With") > 0 && request.count(http::field::authorization) > 0;
     RequestHandler handler = admit_request(parser);
+    if (handler.public_response) {
+      co_await refuse_request(*handler.public_response);
+      co_return false;
+    }
     if (boost::beast::iequals(request[http::field::expect], "100-continue"))
       co_await write_bytes(view_as_bytes(kContinue));
     const bool send_heartbeats = request.count(kHeartbeatHeader) > 0;
@@ -152,6 +156,7 @@ class Connection {
     RequestHandler handler = context_.router(
         {request.method_string(), request.target(), request[http::field::authorization],
          stream_.next_layer().remote_endpoint().address().to_string(), request[kAddedNodeHeader]});
+    if (handler.public_response) return handler;
     if (request.count(http::field::transfer_encoding) > 0) {
       throw HttpError(http_status::kLengthRequired, "a request body requires Content-Length");
     }

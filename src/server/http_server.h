@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -43,6 +44,9 @@ struct RequestHandler {
   RequestClass request_class = RequestClass::kControl;
   std::size_t max_body_size = 0;
   std::function<HttpResponse(Bytes body)> handle_body;  ///< May block and throw.
+  /// If set, it is sent instead, like a refusal: a client without a token gets no thread and no open
+  /// connection.
+  std::optional<HttpResponse> public_response;
 };
 
 /// Called before the body is read. Must not block. Refuses the request by throwing.

@@ -175,6 +175,7 @@ HttpResponse submit_job(JobService& service, RouteRequest& request) {
                         .jump_mode = jump_mode->second,
                         .min_id_width = static_cast<IdWidth>(id_bits),
                         .priority = parse_parameter<std::int32_t>(request, "priority", 0),
+                        .changes_priority = parse_flag(request, "change_priority"),
                         .job_id = parse_parameter<JobId>(request, "job_id", 0),
                         .observed_job_id = parse_parameter<JobId>(request, "observed_job_id", 0),
                         .expected_input_digest = parse_digest_parameter(request, "expect_input_digest"),

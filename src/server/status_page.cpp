@@ -222,12 +222,12 @@ Markup render_node_table(json::array_t nodes, const json& coordinator) {
         fmt::format("{}{}{}", node.at("id").dump(), node.at("id") == coordinator ? ", coordinator" : "",
                     node.value("voter", false) ? ", voter" : ""),
         format_field(node, "host"), format_field(node, "zone"), render_state(format_field(node, "state")),
-        format_usage(node, "cpu_load", "thread_count"),
+        format_field(node, "job"), format_usage(node, "cpu_load", "thread_count"),
         format_usage(node, "resident_bytes", "memory_limit_bytes"), format_field(node, "stored_bytes"),
         node.value("disk_full", false) ? "full" : format_field(node, "free_disk_bytes"));
   }
-  Markup table =
-      render_table({"Node", "Host", "Zone", "Health", "Cores used", "Memory", "Stored", "Free disk"}, rows);
+  Markup table = render_table(
+      {"Node", "Host", "Zone", "Health", "Job", "Cores used", "Memory", "Stored", "Free disk"}, rows);
   table += footer;
   return table;
 }

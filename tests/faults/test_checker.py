@@ -36,6 +36,13 @@ def make_overtaking_events(priority):
             make_reply("jobs", 16, [make_status("queued", 0, phase=None), status])]
 
 
+def make_third_job_events(end_time):
+    """It runs before the events of make_overtaking_events, and is deleted at `end_time`."""
+    return [{"type": "job", "time": 6, "job": "third", "expected": {"fields": {}, "downloads": [{}]}},
+            make_reply("submit", 6, make_status("running", name="third"), job="third"),
+            make_reply("delete", end_time, job="third")]
+
+
 def make_busy_events(*statuses):
     """Another job shows each of `statuses` for 20 s, in which the cluster has to work."""
     return [{"type": "job", "time": 90, "job": "other", "expected": {"fields": {}, "downloads": [{}]}},
@@ -86,6 +93,7 @@ ALLOWED_EVENTS = {
                            make_reply("upload_stale_part", 8.5, exit_code=2)],
     "unreachable_data": [make_reply("status", 50, make_status("complete", data_status="unreachable"))],
     "memory_at_the_limit": [{"type": "peak_memory", "node": 1, "peak_mib": 200, "limit_mib": 200}],
+    "other_job_beside_a_third": make_overtaking_events(priority=0) + make_third_job_events(end_time=15),
     "urgent_job_first": make_overtaking_events(priority=1),
     "new_attempt_after_upgrade": [UPGRADE, make_reply("status", 25, make_status("running", 0, attempt=2))],
     "recovery_corrected_after_upgrade": [UPGRADE, make_reply("status", 23, make_recovered_status(9)),
@@ -152,6 +160,7 @@ FORBIDDEN_EVENTS = [
     ("exit_code", [make_reply("create", 5, exit_code=2)]),
     ("data_status", [make_reply("status", 50, make_status("complete", data_status="lost"))]),
     ("memory_limit", [{"type": "peak_memory", "node": 1, "peak_mib": 201, "limit_mib": 200}]),
+    ("queue_order", make_overtaking_events(priority=0) + make_third_job_events(end_time=8)),
     ("queue_order", make_overtaking_events(priority=0)),
     ("no_failure", [UPGRADE, make_reply("status", 25, make_status("running", attempt=3))]),
     ("no_failure", [{**UPGRADE, "time": 2}, make_reply("status", 25, make_status("running", attempt=2))]),

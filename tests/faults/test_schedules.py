@@ -11,7 +11,7 @@ from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, get_
 # The longest come first.
 SEEDS = ("unequal1", "checkpoint3", "frequent2", "zone1", "tenth1", "adjacent1", "spill6", "renumber4",
          "relay5", "steal2", "sweep2", "phase1", "closure1", "burst1", "long6", "disk1", "memory1", "1", "11",
-         "replace1")
+         "replace1", "concurrent1")
 UPGRADE_SEED = "upgrade1"
 MAX_LIGHT_NODE_COUNT = 7
 EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1, "tolerated_reboot_overlap": 1}
@@ -27,6 +27,7 @@ REQUIRED_COVERAGE = {
     "unequal1": ["workers of epochs with unequal shares"],
     "spill6": ["scratch files"],
     "memory1": ["recoveries for lack of memory"],
+    "concurrent1": ["lists with concurrent jobs", "recoveries after preemption"],
     "checkpoint3": ["jobs recomputed"],
 }
 
@@ -35,7 +36,7 @@ def mark_schedule(name):
     """A small cluster of single threads with small jobs mostly waits."""
     schedule = get_schedule(name)
     is_light = (schedule.workloads == DEFAULT_WORKLOADS and schedule.node_count <= MAX_LIGHT_NODE_COUNT
-                and schedule.cluster_options.thread_count == 1)
+                and schedule.cluster_options.thread_count == 1 and schedule.client_count == 2)
     return pytest.param(name, marks=[] if is_light else [pytest.mark.compute_bound])
 
 

@@ -18,6 +18,7 @@ from local_cluster import PROJECT_DIRECTORY, TIMEOUT_SECONDS, wait_until
 DESCRIPTION = yaml.safe_load((PROJECT_DIRECTORY / "docs/openapi.yaml").read_text())
 OPERATIONS = {operation["operationId"]: (method, path) for path, item in DESCRIPTION["paths"].items()
               for method, operation in item.items() if method != "parameters"}
+PROTECTED_ROUTES = [route for operation_id, route in OPERATIONS.items() if operation_id != "get_health"]
 MAX_CONNECTION_COUNT = 1024
 
 
@@ -76,7 +77,7 @@ def open_slow_requests(stack, cluster, request_count, target, body_size):
 def test_description_has_exactly_the_routes_of_the_server():
     source = (PROJECT_DIRECTORY / "src/server/routes.cpp").read_text()
     routes = re.findall(r'\{"([A-Z]+)", "(/[^"]*)"', source)
-    assert {(method.lower(), path) for method, path in routes} == set(OPERATIONS.values())
+    assert {(method.lower(), path) for method, path in routes} == set(PROTECTED_ROUTES)
 
 
 def test_every_operation_matches_the_description(cluster, job_name, small_input):
@@ -122,13 +123,14 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
     job["job_id"] = 2**53 - 1 - job["job_id"]
     assert call("create_job", replaced_job_id=0, **job)["requires_job_id"]
     call("wait_for_status", name=job_name, revision=0, timeout_ms=2**32)
+    call("get_health")
     assert called_operations == set(OPERATIONS)
 
 
 @pytest.mark.parametrize("authorization",
                          [None, "Bearer ", "Bearer wrong", encode_basic_credentials("wrong")])
 def test_request_without_the_token_reads_and_changes_nothing(cluster, complete_job, authorization):
-    for method, path in [*OPERATIONS.values(), ("get", "/unknown")]:
+    for method, path in [*PROTECTED_ROUTES, ("get", "/unknown")]:
         response = cluster.send_request(method.upper(), path.format(name=complete_job["name"]),
                                         headers={"Authorization": authorization})
         assert response.status == 401

@@ -70,7 +70,7 @@ def test_status_of_a_queued_job_takes_no_transaction_of_its_node(machines, small
         machines.run("submit", "blocker", small_input, "--workers", 1)
         node_id, gateway = select_gateway(machines, pause.wait_until_reached(machines)["workers"])
         for name in names:
-            machines.run("submit", name, small_input)
+            machines.run("submit", name, small_input, "--workers", 3)
         # The node's mirror has every job once it has reported the last one.
         machines.run("status", names[-1], *gateway)
         transaction_count = count_transactions(machines, node_id)

@@ -192,7 +192,8 @@ def test_cluster_status_reports_a_loss_beyond_the_tolerance(start_cluster, deep_
 def test_urgent_job_interrupts_another_which_resumes(start_cluster, deep_input, expected_result, small_input):
     cluster = start_cluster(3)
     with hold_deep_job(cluster, deep_input, expected_result) as status:
-        assert cluster.run_json("submit", "last", small_input, "--priority", -1)["queue_position"] == 1
+        last_options = ("--priority", -1, "--workers", 3)
+        assert cluster.run_json("submit", "last", small_input, *last_options)["queue_position"] == 1
         urgent_status = cluster.run_json("submit", "urgent", small_input, "--priority", 1, "--wait")
     status = assert_recovers(cluster, status, expected_result)
     assert "interrupted by job urgent" in status["recoveries"][0]["cause"]

@@ -13,6 +13,8 @@ dfamin_add_test(job
     planning_test.cpp
     receipt_test.cpp
     redundancy_problems_test.cpp
+    sharing_test.cpp
+    simulated_queue.cpp
     slow_node_policy_test.cpp
     upload_committer_test.cpp
   LIBRARIES dfamin_node storage_test_cluster

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "job/records/job_status.h"
+#include "job/scheduler/queue_policy.h"
 #include "tests/job/test_view.h"
 
 namespace dfamin {
@@ -31,7 +32,37 @@ JobSnapshot make_snapshot(const std::vector<Job>& jobs) {
   return snapshot;
 }
 
-JobId get_id(const Job* job) { return job == nullptr ? 0 : job->id; }
+/// Returns the job that starts next on an idle cluster, or 0.
+JobId select_next_id(const JobSnapshot& snapshot, const RetryStates& retries, double now,
+                     double seconds_since_retry = 0) {
+  const ClusterView view = make_view(1);
+  const QueueAction action = select_queue_action({.snapshot = snapshot,
+                                                  .view = view,
+                                                  .eligible_nodes = {0},
+                                                  .retries = retries,
+                                                  .now = now,
+                                                  .unix_time = kUnixTime,
+                                                  .seconds_since_retry = seconds_since_retry});
+  return std::holds_alternative<StartJob>(action) ? std::get<StartJob>(action).job.id : 0;
+}
+
+/// Whether `job` takes nodes from an earlier job of priority 0, whose epoch has all three and is of `age`.
+bool interrupts_running_job(const Job& job, const EpochAge& age, const RetryState& retry = {},
+                            double now = 0) {
+  const ClusterView view = make_view(3);
+  Job running_job = make_job(1, JobState::kRunning);
+  running_job.record.specification.requested_worker_count = 3;
+  running_job.record.plan = plan_on_healthy_nodes(running_job.record.specification, view);
+  const JobSnapshot snapshot = make_snapshot({running_job, job});
+  return std::holds_alternative<InterruptJobs>(select_queue_action({.snapshot = snapshot,
+                                                                    .view = view,
+                                                                    .eligible_nodes = {0, 1, 2},
+                                                                    .retries = {{job.id, retry}},
+                                                                    .epoch_ages = {{running_job.id, age}},
+                                                                    .free_disk_bytes = {1, 1, 1},
+                                                                    .now = now,
+                                                                    .unix_time = kUnixTime}));
+}
 
 /// A running job, and the steps that the scheduler takes for it.
 class FaultResponseTest : public testing::Test {
@@ -102,13 +133,13 @@ TEST(QueueTest, RunsJobsInOrderOfSubmissionAndFailingOnesLast) {
   const JobSnapshot snapshot =
       make_snapshot({make_job(1, JobState::kComplete), make_job(2, JobState::kStalled),
                      make_job(3, JobState::kUploading), make_job(10)});
-  EXPECT_EQ(get_id(select_next_job(snapshot, {}, 5)), 2);
+  EXPECT_EQ(select_next_id(snapshot, {}, 5), 2);
   RetryStates retries{{2, {.error_count = 2, .retry_time = 4}}};
-  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 5)), 10);
-  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 5, /*seconds_since_retry=*/55)), 2);
+  EXPECT_EQ(select_next_id(snapshot, retries, 5), 10);
+  EXPECT_EQ(select_next_id(snapshot, retries, 5, /*seconds_since_retry=*/55), 2);
   retries[10].retry_time = 6;
-  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 5)), 2);
-  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 3)), 0);
+  EXPECT_EQ(select_next_id(snapshot, retries, 5), 2);
+  EXPECT_EQ(select_next_id(snapshot, retries, 3), 0);
 }
 
 TEST(QueueTest, OvertakenJobsAreRetriedInTurn) {
@@ -119,7 +150,7 @@ TEST(QueueTest, OvertakenJobsAreRetriedInTurn) {
                       {2, {.error_count = 2, .retry_time = 2}},
                       {4, {.error_count = 2, .retry_time = 1}}};
   const auto select_id = [&](double seconds_since_retry) {
-    return get_id(select_next_job(make_snapshot(jobs), retries, 100, seconds_since_retry));
+    return select_next_id(make_snapshot(jobs), retries, 100, seconds_since_retry);
   };
   EXPECT_EQ(select_id(49), 3);
   EXPECT_EQ(select_id(50), 2);
@@ -130,33 +161,29 @@ TEST(QueueTest, OvertakenJobsAreRetriedInTurn) {
 TEST(QueueTest, PriorityPrecedesTheOrderOfSubmission) {
   std::vector<Job> jobs{make_job(1), make_job(2), make_job(3), make_job(4, JobState::kRunning)};
   jobs[0].record.specification.priority = std::numeric_limits<std::int32_t>::min();
+  jobs[0].record.deferred_at = kUnixTime;
   jobs[2].record.specification.priority = 1;
   const JobSnapshot snapshot = make_snapshot(jobs);
-  EXPECT_EQ(get_id(select_next_job(snapshot, {}, 0)), 3);
+  EXPECT_EQ(select_next_id(snapshot, {}, 0), 3);
   auto positions = nlohmann::json::array();
   for (const Job& job : jobs) positions.push_back(describe_job(job, snapshot).at("queue_position"));
   EXPECT_EQ(positions.dump(), "[3,2,1,null]");
 }
 
 TEST(QueueTest, OnlyAJobOfHigherPriorityThatCanRunPreempts) {
-  const Job running_job = make_job(1, JobState::kRunning);
   Job job = make_job(2);
-  const auto preempts = [&](double epoch_seconds, const std::set<NodeId>& eligible_nodes,
-                            double first_commit_seconds = 20) {
-    return select_preempting_job(make_snapshot({running_job, job}), {}, running_job, epoch_seconds,
-                                 first_commit_seconds, make_view(3), eligible_nodes, 0) != nullptr;
-  };
-  EXPECT_FALSE(preempts(100, {0}));
+  EXPECT_FALSE(interrupts_running_job(job, {100, 20, 1}));
   job.record.specification.priority = 1;
-  EXPECT_TRUE(preempts(0, {0}));
+  EXPECT_TRUE(interrupts_running_job(job, {}));
+  job.record.specification.memory_bytes = 100 * kGibibyte;
+  EXPECT_FALSE(interrupts_running_job(job, {}));
   job.record.specification.memory_bytes = 10 * kGibibyte;
-  EXPECT_FALSE(preempts(0, {0}));
   job.record.state = JobState::kStalled;
-  EXPECT_FALSE(preempts(59, {0, 1}));
-  EXPECT_TRUE(preempts(60, {0, 1}));
-  EXPECT_FALSE(preempts(1000, {0, 1}, /*first_commit_seconds=*/INFINITY));
-  EXPECT_FALSE(preempts(199, {0, 1}, /*first_commit_seconds=*/100));
-  EXPECT_TRUE(preempts(200, {0, 1}, /*first_commit_seconds=*/100));
+  EXPECT_FALSE(interrupts_running_job(job, {59, 20, 1}));
+  EXPECT_TRUE(interrupts_running_job(job, {60, 20, 1}));
+  EXPECT_FALSE(interrupts_running_job(job, {.seconds = 1000, .commit_count = 0}));
+  EXPECT_FALSE(interrupts_running_job(job, {199, 100, 1}));
+  EXPECT_TRUE(interrupts_running_job(job, {200, 100, 1}));
 }
 
 TEST_F(FaultResponseTest, TransientErrorsBackOffUntilTheJobCommits) {
@@ -251,8 +278,8 @@ TEST_F(FaultResponseTest, ShortageBringsMoreNodesAndSmallerBatchesUntilTheJobSta
 TEST_F(FaultResponseTest, JobThatFitsNoPlanGoesLastAndIsTriedAgainWithinAMinuteOrOnMoreMemory) {
   repeat_fault(FaultKind::kMemoryShortage, 4);
   inject_fault(FaultKind::kMemoryShortage);
-  EXPECT_EQ(get_id(select_next_job(make_snapshot({job_, make_job(2)}),
-                                   {{job_.id, {.error_count = retry_.error_count, .retry_time = 1}}}, 60)),
+  EXPECT_EQ(select_next_id(make_snapshot({job_, make_job(2)}),
+                           {{job_.id, {.error_count = retry_.error_count, .retry_time = 1}}}, 60),
             2);
   expire_shortages(job_.record, retry_, view_, /*now=*/10);
   EXPECT_FALSE(start_epoch());
@@ -294,7 +321,7 @@ TEST_F(FaultResponseTest, OnlyRepeatedLossesOfOneNodeLengthenThePause) {
 }
 
 TEST_F(FaultResponseTest, PreemptionsDoNotCountAsLostWorkers) {
-  const std::string cause = requeue_job(job_.record, "urgent").interruption;
+  const std::string cause = requeue_job(job_.record, describe_interruption("urgent")).interruption;
   for (int index = 0; index < 20; ++index) job_.record.add_recovery({.cause = cause, .time = kUnixTime});
   EXPECT_EQ(inject_fault(FaultKind::kLost), 0);
 }
@@ -308,16 +335,11 @@ TEST(CandidateSelectionTest, NodeThatDeclinesWorkIsNoSubstitute) {
 }
 
 TEST(QueueTest, UrgentJobThatRanOutOfMemoryIsRetriedBesideALongJob) {
-  const Job running_job = make_job(1, JobState::kRunning);
   Job job = make_job(2, JobState::kStalled);
   job.record.specification.priority = 1;
   job.record.memory.required_bytes = 100 * kGibibyte;
-  const auto preempts = [&](double now) {
-    return select_preempting_job(make_snapshot({running_job, job}), {{job.id, {.shortage_expiry_time = 50}}},
-                                 running_job, 100, 20, make_view(3), {0, 1, 2}, now) != nullptr;
-  };
-  EXPECT_FALSE(preempts(49));
-  EXPECT_TRUE(preempts(50));
+  EXPECT_FALSE(interrupts_running_job(job, {100, 20, 1}, {.shortage_expiry_time = 50}, /*now=*/49));
+  EXPECT_TRUE(interrupts_running_job(job, {100, 20, 1}, {.shortage_expiry_time = 50}, /*now=*/50));
 }
 
 TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
@@ -373,8 +395,8 @@ TEST_F(FaultResponseTest, NewCoordinatorWaitsOnlyForTheRestOfAPause) {
   const JobSnapshot snapshot = make_snapshot({job_});
   const RetryStates retries = update_retry_states(snapshot, {{/*deleted job*/ 9, {}}}, 100, kUnixTime + 10);
   EXPECT_EQ(retries.size(), 1);
-  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 105)), 0);
-  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 106)), 1);
+  EXPECT_EQ(select_next_id(snapshot, retries, 105), 0);
+  EXPECT_EQ(select_next_id(snapshot, retries, 106), 1);
 }
 
 TEST_F(FaultResponseTest, JobThatHasResumedKeepsItsQueuePositionAfterAPreemption) {
@@ -382,10 +404,10 @@ TEST_F(FaultResponseTest, JobThatHasResumedKeepsItsQueuePositionAfterAPreemption
   EXPECT_EQ(job_.get_state(), JobState::kStalled);
   commit_checkpoint(Phase::kRounds, 1);
   EXPECT_EQ(job_.get_state(), JobState::kRunning);
-  job_.record = requeue_job(job_.record, "urgent");
+  job_.record = requeue_job(job_.record, describe_interruption("urgent"));
   const JobSnapshot snapshot = make_snapshot({job_, make_job(2)});
   RetryStates retries = update_retry_states(snapshot, {{job_.id, retry_}}, 100, kUnixTime);
-  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 100)), 1);
+  EXPECT_EQ(select_next_id(snapshot, retries, 100), 1);
   retry_ = retries[job_.id];
   ASSERT_TRUE(start_epoch());
   EXPECT_EQ(job_.record.state, JobState::kRunning);

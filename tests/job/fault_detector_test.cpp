@@ -119,6 +119,27 @@ TEST_F(FaultDetectorTest, WorkerAtAPausePointIsNoFault) {
   EXPECT_THAT(get_slow_nodes(), ElementsAre());
 }
 
+TEST_F(FaultDetectorTest, DrainingWorkerLeavesAfterTheNextCommit) {
+  const auto drain_node = [](WorkerReport& report) {
+    compute_normally(report);
+    report.is_draining = true;
+  };
+  const auto commit_checkpoints = [](WorkerReport& report) {
+    compute_normally(report);
+    ++report.age.commit_count;
+  };
+  const auto is_drain = Optional(Field(&Fault::kind, FaultKind::kDraining));
+  EXPECT_FALSE(simulate_epoch(5, drain_node, compute_normally));
+  const auto drain_and_commit = [&](WorkerReport& report) {
+    commit_checkpoints(report);
+    report.is_draining = true;
+  };
+  EXPECT_THAT(simulate_epoch(1, drain_and_commit, commit_checkpoints), is_drain);
+  begin_epoch({}, 0);
+  EXPECT_FALSE(simulate_epoch(9, drain_node, compute_normally));
+  EXPECT_THAT(simulate_epoch(2, drain_node, compute_normally), is_drain);
+}
+
 TEST_F(FaultDetectorTest, WorkerWhoseRanksAreBlockedIsExcluded) {
   // Its repair keeps the process and the network busy.
   const auto repair_fragments = [](WorkerReport& report) {

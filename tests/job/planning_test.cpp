@@ -42,15 +42,27 @@ TEST(PlanningTest, OnlyALargeClusterReservesAThreadOfEachVoter) {
   EXPECT_EQ(plan_on_healthy_nodes({.shape = kLargeJob.shape}, make_view(16)).shard_count, 32);
 }
 
-TEST(PlanningTest, SurvivorsKeepTheirShardsAndARestartedNodeGetsNone) {
+TEST(PlanningTest, SurvivorsKeepTheirShardsAndAReturnedNodeTakesVacantOnes) {
   ClusterView view = make_view(3);
   const JobSpecification job{.shape = {1'000'000, 64}, .requested_worker_count = 3};
   const EpochPlan first_plan = plan_on_healthy_nodes(job, view);
-  ++view.nodes[first_plan.participants[1].node].incarnation;
-  EXPECT_THAT(plan_on_healthy_nodes(job, view, first_plan).get_shard_ranks(),
-              ElementsAre(0, 1, kNoRank, kNoRank, 2, 3));
-  ++view.nodes[first_plan.participants[0].node].incarnation;
-  EXPECT_THAT(plan_on_healthy_nodes(job, view, first_plan).get_shard_ranks(), ElementsAre(0, 1, 2, 3, 4, 5));
+  NodeInfo& node = view.nodes[first_plan.participants[1].node];
+  node.alive = false;
+  const EpochPlan second_plan = plan_on_healthy_nodes(job, view, first_plan);
+  EXPECT_THAT(second_plan.get_shard_ranks(), ElementsAre(0, 1, kNoRank, kNoRank, 2, 3));
+  node.alive = true;
+  std::vector<Participant> expected = first_plan.participants;
+  expected[1].incarnation = ++node.incarnation;
+  EXPECT_EQ(plan_on_healthy_nodes(job, view, second_plan).participants, expected);
+}
+
+TEST(PlanningTest, SurvivorsOfALargeJobDivideTheShardsOfAFewLostNodes) {
+  ClusterView view = make_view(100);
+  const EpochPlan plan = plan_on_healthy_nodes({.shape = kLargeJob.shape}, view);
+  for (NodeId node_id = 10; node_id < 14; ++node_id) ++view.nodes[node_id].incarnation;
+  EXPECT_EQ(plan_on_healthy_nodes({.shape = kLargeJob.shape}, view, plan).participants.size(), 96);
+  ++view.nodes[14].incarnation;
+  EXPECT_EQ(plan_on_healthy_nodes({.shape = kLargeJob.shape}, view, plan).participants.size(), 100);
 }
 
 TEST(PlanningTest, SmallerNodeGetsASmallerShareOnlyIfTheJobNeedsThat) {

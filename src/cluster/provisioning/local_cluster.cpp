@@ -141,6 +141,7 @@ void start_local_nodes(const ClusterDirectory& directory, const std::map<NodeId,
 
 bool stop_local_nodes(const ClusterDirectory& directory, const std::map<NodeId, NodeConfig>& nodes) {
   signal_nodes(nodes, SIGTERM);
+  signal_nodes(nodes, SIGINT);  // Skips the drain, because no node remains to take over a job.
   const auto deadline = Clock::now() + kStopTimeout;
   // SIGCONT lets a paused node handle the SIGTERM.
   while (signal_nodes(nodes, Clock::now() < deadline ? SIGCONT : SIGKILL)) {

@@ -12,11 +12,19 @@ const Job* JobSnapshot::find_job(const std::string& name) const {
   return entry == jobs.end() ? nullptr : entry->second.get();
 }
 
-const Job* JobSnapshot::find_job_with_epoch() const {
+const Job* JobSnapshot::find_job_on_node(NodeId node_id) const {
   for (const auto& [name, job] : jobs) {
-    if (job->record.has_epoch()) return job.get();
+    if (std::ranges::count(job->record.plan.participants, node_id, &Participant::node) > 0) return job.get();
   }
   return nullptr;
+}
+
+std::vector<const Job*> JobSnapshot::list_jobs_with_epoch() const {
+  std::vector<const Job*> running_jobs;
+  for (const auto& [name, job] : jobs) {
+    if (job->record.has_epoch()) running_jobs.push_back(job.get());
+  }
+  return running_jobs;
 }
 
 JobMirror::JobMirror(Membership& membership)

@@ -19,9 +19,11 @@ struct JobSnapshot {
   std::map<std::string, std::shared_ptr<const Job>> jobs;
   std::vector<JobSummary> history;
 
-  /// Both return null if there is no such job. At most one job has an epoch.
+  /// Returns null if there is no such job.
   const Job* find_job(const std::string& name) const;
-  const Job* find_job_with_epoch() const;
+  /// Returns the job in whose epoch `node_id` computes, or null. No two epochs share a node.
+  const Job* find_job_on_node(NodeId node_id) const;
+  std::vector<const Job*> list_jobs_with_epoch() const;
 };
 
 /// A node's cached copy of the job records. It may be stale. Thread-safe.

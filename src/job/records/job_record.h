@@ -70,7 +70,7 @@ struct Recovery {
   double time = 0;
 };
 
-/// Fixed when the job is sealed.
+/// Fixed when the job is sealed, except for `priority`.
 struct JobSpecification {
   Shape shape;
   SegmentRef initial_checkpoint;  ///< Holds the InputManifest.
@@ -91,11 +91,6 @@ struct JobSpecification {
   bool has_metadata_segments = false;  ///< The job had symbol names or member lists at its seal.
 
   std::uint64_t get_transition_count() const { return std::uint64_t{shape.state_count} * shape.symbol_count; }
-
-  /// Jobs run in ascending order of this.
-  std::pair<std::int64_t, Revision> get_queue_key() const {
-    return {-std::int64_t{priority}, queue_position};
-  }
 };
 
 /// What the epochs of a job have shown about its need for memory. See respond_to_fault.
@@ -131,9 +126,13 @@ struct JobRecord {
   std::uint32_t epoch_number = 0;  ///< Each update_job of this record raises it, because that ends the epoch.
   EpochPlan plan;
   MemoryHistory memory;
-  double retry_at = 0;               ///< Until then, a stalled job gets no epoch.
-  bool is_requeued = false;          ///< A stalled job waits only for another one to end.
-  std::string interruption;          ///< Why the last epoch ended, until the next one starts.
+  double retry_at = 0;       ///< Until then, a stalled job gets no epoch.
+  bool is_requeued = false;  ///< A stalled job waits only for the nodes of others.
+  /// Since then, higher priorities have kept the oldest job from a full time slice. 0 if not. See QueueOrder.
+  double deferred_at = 0;
+  bool has_overtaken =
+      false;                 ///< It last left the queue while an earlier job waited, to which it must yield.
+  std::string interruption;  ///< Why the last epoch ended, until the next one starts.
   std::vector<Recovery> recoveries;  ///< The latest ones.
   std::uint32_t recovery_count = 0;
   std::vector<NodeId> excluded_nodes;  ///< Lost by the job or suspected of a fault, as of the latest epoch.
@@ -290,14 +289,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial
                                                 in_memory_bytes, storage_bytes, extra_storage_bytes,
                                                 scratch_bytes, requested_worker_count, jump_mode, id_width,
                                                 priority, queue_position, has_metadata_segments)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, job_id, creation_position, hash_key, state, reason,
-                                                digest_formula, records_symbol_names, specification, attempt,
-                                                rejection_count, plan, memory, retry_at, is_requeued,
-                                                interruption, recoveries, recovery_count, result,
-                                                result_version, minimal_shape, reachable_state_count, digest,
-                                                created_at, submitted_at, started_at, finished_at,
-                                                excluded_nodes, requeued_seconds, epoch_number,
-                                                requires_job_id, may_have_refusals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    JobRecord, job_id, creation_position, hash_key, state, reason, digest_formula, records_symbol_names,
+    specification, attempt, rejection_count, plan, memory, retry_at, is_requeued, interruption, recoveries,
+    recovery_count, result, result_version, minimal_shape, reachable_state_count, digest, created_at,
+    submitted_at, started_at, finished_at, excluded_nodes, requeued_seconds, epoch_number, requires_job_id,
+    may_have_refusals, deferred_at, has_overtaken)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
                                                 phase_bytes_sent, slow_nodes)

@@ -1,6 +1,7 @@
 #include "job/records/job_status.h"
 
 #include "automaton/digest.h"
+#include "job/records/queue_order.h"
 
 namespace dfamin {
 namespace {
@@ -66,15 +67,16 @@ nlohmann::json describe_step(const StepRecord& step, double idle_seconds) {
 }
 
 nlohmann::json find_queue_position(const Job& job, const JobSnapshot& snapshot) {
-  // As in select_next_job, a job that was paused by errors goes last.
-  const auto get_key = [](const Job& queued_job) {
-    return std::tuple(queued_job.record.retry_at, queued_job.record.specification.get_queue_key(),
-                      queued_job.id);
+  if (job.get_state() != JobState::kQueued) return {};
+  const QueueOrder order(snapshot, find_oldest_job(snapshot));
+  // As in select_queue_action, a job that was paused by errors goes last.
+  const auto get_key = [&](const Job& queued_job) {
+    return std::pair(queued_job.record.retry_at, order.get_key(queued_job));
   };
   const auto is_ahead = [&](const auto& entry) {
     return entry.second->get_state() == JobState::kQueued && get_key(*entry.second) < get_key(job);
   };
-  return include_if(job.get_state() == JobState::kQueued, 1 + std::ranges::count_if(snapshot.jobs, is_ahead));
+  return 1 + std::ranges::count_if(snapshot.jobs, is_ahead);
 }
 
 const std::string& select_reason(const Job& job) {

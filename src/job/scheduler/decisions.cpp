@@ -12,9 +12,6 @@ namespace {
 
 constexpr double kJoinPauseSeconds = 2;
 
-/// The retries of a stalled job leave a job of lower priority this long to make progress.
-constexpr double kMinEpochSecondsBeforeRetry = 60;
-
 constexpr std::string_view kPreemptionCausePrefix = "interrupted by job";
 
 constexpr double kMaxErrorRetrySeconds = 15;
@@ -22,7 +19,6 @@ constexpr double kMaxErrorRetrySeconds = 15;
 constexpr int kMaxInternalErrorCount = 5;
 
 constexpr std::uint32_t kMaxBatchReductionCount = 3;
-constexpr double kShortageExpirySeconds = 50;
 /// Beyond this count, the job itself probably causes the loss of its workers.
 constexpr int kMaxRecoveriesWithoutCommit = 8;
 
@@ -90,7 +86,7 @@ bool has_failed_probe(const Probes& probes, NodeId node_id, std::uint64_t incarn
   const auto probe = probes.find(node_id);
   if (probe == probes.end()) return false;
   const std::optional<WorkerReport>& report = probe->second;
-  return !report || report->incarnation != incarnation;
+  return !report || report->incarnation != incarnation || report->is_draining;
 }
 
 /// Returns the time that a job which has run before has been back in the queue.
@@ -138,50 +134,11 @@ RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& 
   return states;
 }
 
-const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now,
-                           double seconds_since_retry) {
-  // A job that keeps stalling goes last, or two of them could take turns for ever.
-  std::map<std::tuple<double, std::pair<std::int64_t, Revision>, JobId>, const Job*> runnable_jobs;
-  for (const auto& [name, job] : snapshot.jobs) {
-    const RetryState retry = retries.contains(job->id) ? retries.at(job->id) : RetryState{};
-    if (!job->record.is_waiting() || retry.retry_time > now) continue;
-    runnable_jobs[{retry.error_count > 0 ? retry.retry_time : 0, job->record.specification.get_queue_key(),
-                   job->id}] = job.get();
-  }
-  if (runnable_jobs.empty()) return nullptr;
-  const Job* first_job = runnable_jobs.begin()->second;
-  if (seconds_since_retry < kShortageExpirySeconds || std::get<double>(runnable_jobs.begin()->first) > 0)
-    return first_job;
-  // A queue that never empties must not end the retries of the jobs that it has overtaken.
-  for (const auto& [key, job] : runnable_jobs) {
-    if (job->record.specification.get_queue_key() < first_job->record.specification.get_queue_key())
-      return job;
-  }
-  return first_job;
+std::string describe_interruption(const std::string& name) {
+  return fmt::format("{} {}, which is ahead in the queue", kPreemptionCausePrefix, name);
 }
 
-const Job* select_preempting_job(const JobSnapshot& snapshot, const RetryStates& retries,
-                                 const Job& running_job, double epoch_seconds, double first_commit_seconds,
-                                 const ClusterView& view, const std::set<NodeId>& eligible_nodes,
-                                 double now) {
-  // Each retry makes the running job repeat its work up to a commit, which must not take most of its time.
-  const bool allows_retry = epoch_seconds >= std::max(kMinEpochSecondsBeforeRetry, 2 * first_commit_seconds);
-  JobSnapshot urgent_jobs;
-  for (const auto& [name, job] : snapshot.jobs) {
-    const JobRecord& record = job->record;
-    if (!record.is_waiting() || record.specification.priority <= running_job.record.specification.priority ||
-        (record.state != JobState::kQueued && !allows_retry))
-      continue;
-    JobRecord retried_record = record;
-    if (retries.contains(job->id)) expire_shortages(retried_record, retries.at(job->id), view, now);
-    if (plan_epoch(retried_record, view, eligible_nodes)) urgent_jobs.jobs[name] = job;
-  }
-  return select_next_job(urgent_jobs, retries, now);
-}
-
-JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name) {
-  const std::string cause =
-      fmt::format("{} {}, which has a higher priority", kPreemptionCausePrefix, preempting_job_name);
+JobRecord requeue_job(JobRecord record, const std::string& cause) {
   record.stall_job(cause, cause);
   record.state = JobState::kQueued;
   return record;

@@ -17,6 +17,7 @@ struct StartupState {
 StartupState advance_startup(StartupState state, const ClusterView& view, double now);
 
 inline constexpr int kMinStalledErrorCount = 2;
+inline constexpr double kShortageExpirySeconds = 50;
 
 /// The errors of a job since it last committed a checkpoint.
 struct RetryState {
@@ -35,23 +36,15 @@ using RetryStates = std::map<JobId, RetryState>;
 RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now,
                                 double unix_time);
 
-/// Returns the queued or stalled job that gets the next epoch, or null. `seconds_since_retry` is the time
-/// since any stalled job last had an epoch.
-const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now,
-                           double seconds_since_retry = 0);
-
-/// Returns the job that should interrupt the epoch of `running_job`, which is `epoch_seconds` old, or null.
-/// It has a higher priority, and fits `eligible_nodes`. `first_commit_seconds` is the age of the epoch at
-/// which it was first known to have committed, or infinite.
-const Job* select_preempting_job(const JobSnapshot& snapshot, const RetryStates& retries,
-                                 const Job& running_job, double epoch_seconds, double first_commit_seconds,
-                                 const ClusterView& view, const std::set<NodeId>& eligible_nodes, double now);
+/// Returns the cause of a recovery in which a job has yielded nodes to the job `name`.
+std::string describe_interruption(const std::string& name);
 
 /// Returns `record` back in the queue. Its next epoch resumes from its checkpoint.
-JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name);
+JobRecord requeue_job(JobRecord record, const std::string& cause);
 
-/// A stalled job does not retry while another one runs. Returns its record without the reason if the pause is
-/// over and the healthy nodes suffice, or with current figures if they do not. Returns nothing for no change.
+/// For a stalled job that other jobs keep from retrying. Returns its record without the reason if the pause
+/// is over and the healthy nodes suffice, or with current figures if they do not. Returns nothing for no
+/// change.
 std::optional<JobRecord> review_stalled_job(const JobRecord& record, const RetryState& retry,
                                             const ClusterView& view, double now);
 
@@ -79,8 +72,8 @@ using Probes = std::map<NodeId, std::optional<WorkerReport>>;
 std::optional<FaultResponse> respond_to_oom_kill(const Job& job, RetryState retry, const Probes& probes,
                                                  std::uint64_t plan_bytes, double now, double unix_time);
 
-/// Returns the healthy nodes that have not failed a probe. Leaves out those that are not `eligible_nodes` or
-/// decline work, unless the job needs their memory.
+/// Returns the healthy nodes that have not failed a probe and do not drain. Leaves out those that are not
+/// `eligible_nodes` or decline work, unless the job needs their memory.
 std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
                                    std::set<NodeId> eligible_nodes, const Probes& probes);
 

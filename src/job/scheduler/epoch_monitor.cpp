@@ -18,9 +18,9 @@ constexpr double kMaxPollIntervalSeconds = 3;
 constexpr auto kPollTimeout = 4s;
 constexpr auto kProbeTimeout = 6s;
 
-double choose_poll_interval(const EpochPlan& plan) {
-  return std::clamp(kPollSecondsPerNode * static_cast<double>(plan.participants.size()),
-                    kMinPollIntervalSeconds, kMaxPollIntervalSeconds);
+double choose_poll_interval(std::size_t busy_node_count) {
+  return std::clamp(kPollSecondsPerNode * static_cast<double>(busy_node_count), kMinPollIntervalSeconds,
+                    kMaxPollIntervalSeconds);
 }
 
 }  // namespace
@@ -34,11 +34,11 @@ struct EpochMonitor::State {
   std::map<NodeId, double> due_times;  ///< Of the participants without a pending poll.
 };
 
-EpochMonitor::EpochMonitor(Transport& transport, const Job& job)
+EpochMonitor::EpochMonitor(Transport& transport, const Job& job, std::size_t busy_node_count)
     : transport_(transport),
       epoch_(job.revision),
       root_node_(job.record.plan.participants.at(0).node),
-      poll_interval_seconds_(choose_poll_interval(job.record.plan)),
+      poll_interval_seconds_(choose_poll_interval(busy_node_count)),
       state_(std::make_shared<State>(job, poll_interval_seconds_)) {
   double due_time = check_time_;
   const std::vector<Participant>& participants = job.record.plan.participants;
@@ -67,6 +67,16 @@ std::optional<Fault> EpochMonitor::check_participants(const ClusterView& view) {
 bool EpochMonitor::are_all_computing() const {
   const std::lock_guard lock(state_->mutex);
   return state_->detector.are_all_computing();
+}
+
+EpochAge EpochMonitor::get_age() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->detector.get_age();
+}
+
+bool EpochMonitor::take_new_commit() {
+  const std::uint64_t commit_count = get_age().commit_count;
+  return std::exchange(taken_commit_count_, commit_count) != commit_count;
 }
 
 void EpochMonitor::send_poll(NodeId node_id, const ReportRequest& request) {

@@ -6,10 +6,11 @@
 
 namespace dfamin {
 
-/// Polls the participants of one epoch, at most about 300 a second, and feeds a FaultDetector.
+/// Polls the participants of one epoch, and feeds a FaultDetector.
 class EpochMonitor {
  public:
-  EpochMonitor(Transport& transport, const Job& job);
+  /// All monitors together send about 300 polls a second to the `busy_node_count` nodes of all epochs.
+  EpochMonitor(Transport& transport, const Job& job, std::size_t busy_node_count);
 
   Revision get_epoch() const { return epoch_; }
 
@@ -18,6 +19,10 @@ class EpochMonitor {
 
   /// See FaultDetector.
   bool are_all_computing() const;
+  EpochAge get_age() const;
+
+  /// Whether the epoch has committed since the previous call.
+  bool take_new_commit();
 
  private:
   struct State;
@@ -29,6 +34,7 @@ class EpochMonitor {
   NodeId root_node_;
   double poll_interval_seconds_;
   double check_time_ = get_clock_seconds();
+  std::uint64_t taken_commit_count_ = 0;
   std::shared_ptr<State> state_;  ///< Shared with pending calls.
 };
 

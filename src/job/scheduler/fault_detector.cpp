@@ -26,6 +26,9 @@ constexpr double kMinActiveCpuSeconds = 0.05;
 /// One reset connection does not prove that the process has ended.
 constexpr int kMaxRefusalCount = 2;
 
+/// Leaves a draining node time to learn of the next epoch. See kMaxDrainDuration.
+constexpr double kDrainCommitTimeoutSeconds = 10;
+
 /// One node can be silent for this long by chance, but not many at once while most others answer.
 constexpr double kPartitionSeconds = 3;
 constexpr std::size_t kMinPartitionedCount = 8;
@@ -172,6 +175,7 @@ std::optional<Fault> FaultDetector::detect_fault(double elapsed_seconds, const C
   if (auto fault = detect_broken_link()) return fault;
   if (auto fault = detect_deadlock()) return fault;
   if (auto fault = detect_stuck_workers(view)) return fault;
+  if (auto fault = detect_drain()) return fault;
   if (auto fault = detect_flapping(elapsed_seconds)) return fault;
   if (auto fault = detect_slowness(elapsed_seconds)) return fault;
   return detect_stalled_disks(view);  // Last, because the caller may ignore it.
@@ -336,6 +340,24 @@ std::optional<Fault> FaultDetector::detect_stuck_workers(const ClusterView& view
                (member.report.has_joined ? kInactivityTimeoutSeconds : kStartTimeoutSeconds);
       });
   if (fault && 2 * fault->suspects.size() > view.get_healthy_node_ids().size()) fault->suspects.clear();
+  return fault;
+}
+
+// The node is no suspect, because the probes leave it out, and its next process must not be excluded.
+std::optional<Fault> FaultDetector::detect_drain() {
+  std::optional<Fault> fault =
+      detect_member_fault(FaultKind::kDraining, "got SIGTERM and drained",
+                          [](NodeId /*node_id*/, const Member& member) { return member.report.is_draining; });
+  if (!fault) return std::nullopt;
+  const WorkerReport& root = members_.at(root_node_).report;
+  if (!drain_start_time_) {
+    drain_start_time_ = now_;
+    drain_commit_count_ = root.age.commit_count;
+  }
+  if (root.age.commit_count == drain_commit_count_ && !root.is_paused &&
+      now_ < *drain_start_time_ + kDrainCommitTimeoutSeconds)
+    return std::nullopt;
+  fault->suspects.clear();
   return fault;
 }
 

@@ -18,6 +18,7 @@ enum class FaultKind : std::uint8_t {
   kCutOff,       ///< The node lacks a link to another participant or to etcd.
   kSlow,         ///< The node is slow or flaps. The epoch could finish, but much later.
   kStalledDisk,  ///< The node's disk blocks it. That disk may be merely slow.
+  kDraining,     ///< A node is about to stop, and the epoch has committed since it said so.
   // See ErrorKind.
   kTransientError,
   kInternalError,
@@ -59,6 +60,7 @@ class FaultDetector {
   bool are_all_computing() const;
 
   UsageSummary get_usage() const;
+  EpochAge get_age() const { return members_.at(root_node_).report.age; }
 
  private:
   struct Member {
@@ -107,6 +109,7 @@ class FaultDetector {
   std::optional<Fault> detect_broken_link() const;
   std::optional<Fault> detect_deadlock() const;
   std::optional<Fault> detect_stuck_workers(const ClusterView& view) const;
+  std::optional<Fault> detect_drain();
   std::optional<Fault> detect_flapping(double elapsed_seconds);
   std::optional<Fault> detect_slowness(double elapsed_seconds);
   std::vector<NodeId> find_stragglers() const;
@@ -115,6 +118,8 @@ class FaultDetector {
   NodeId root_node_;
   SlowNodePolicy slow_node_policy_;
   double now_ = 0;
+  std::optional<double> drain_start_time_;
+  std::uint64_t drain_commit_count_ = 0;  ///< At that time.
   std::map<NodeId, Member> members_;
 };
 

@@ -21,6 +21,9 @@ constexpr std::uint64_t kShortageFactor = 4;
 /// incompressible rows take tens of MB.
 constexpr std::uint64_t kMinRankBytes = 64 << 20;
 
+/// A substitute loads a whole share, whereas the survivors divide it. That pays only if few of them are left.
+constexpr std::size_t kWorkersPerVacancy = 20;
+
 /// Up to about four seconds of computing, one node wins because its rounds cross no network.
 constexpr std::uint64_t kSingleNodeTransitionsPerThread = 1 << 27;
 constexpr std::uint64_t kDistributedTransitionsPerThread = 1 << 24;
@@ -35,19 +38,10 @@ int get_control_load(const ClusterView& view, NodeId node_id) {
   return view.nodes.at(node_id).voter ? 1 : 0;
 }
 
-/// Returns the memory that the job gets if the nodes have it.
-std::uint64_t get_ample_memory(const JobRecord& record) {
-  const JobSpecification& job = record.specification;
-  // With the headroom of an automatic count, the survivors of a fault can take over the lost shards.
-  const std::uint64_t automatic_bytes = std::max(job.memory_bytes, job.in_memory_bytes) / 2 * 3;
-  return std::max({record.get_required_memory(), job.requested_worker_count == 0 ? automatic_bytes : 0,
-                   kShortageFactor * record.memory.exhausted_bytes});
-}
-
 /// Returns the preferred number of `node_ids`, or more if the job has a use for their memory.
 std::vector<NodeId> choose_workers(const JobRecord& record, const ClusterView& view,
                                    std::vector<NodeId> node_ids) {
-  std::ranges::stable_sort(node_ids, {}, [&](NodeId node_id) { return get_control_load(view, node_id); });
+  node_ids = sort_by_control_load(view, std::move(node_ids));
   const std::size_t preferred_count =
       std::min(node_ids.size(),
                get_preferred_worker_count(record.specification, view.nodes.at(node_ids[0]).thread_count));
@@ -85,6 +79,28 @@ EpochPlan assign_shards(const JobRecord& record, const ClusterView& view, std::v
   return plan;
 }
 
+/// Gives vacant shards of `plan` to workers of `new_plan`, until both have as many.
+void fill_vacant_shards(EpochPlan& plan, const EpochPlan& new_plan, const ClusterView& view) {
+  std::vector<Rank> shard_ranks = plan.get_shard_ranks();
+  const MemoryLayout layout{plan.full_share_bytes};
+  for (Participant worker : new_plan.participants) {
+    if (plan.participants.size() >= new_plan.participants.size()) break;
+    if (std::ranges::count(plan.participants, worker.node, &Participant::node) > 0) continue;
+    const MemoryShare share = layout.get_share(view.nodes.at(worker.node));
+    Rank vacant_count = 0;
+    Rank end_shard = 0;
+    for (; end_shard < plan.shard_count && vacant_count < worker.rank_count; ++end_shard) {
+      const bool has_share = plan.get_share({.first_shard = end_shard}) == share;
+      vacant_count = shard_ranks[end_shard] == kNoRank && has_share ? vacant_count + 1 : 0;
+    }
+    if (vacant_count < worker.rank_count) continue;
+    worker.first_shard = end_shard - worker.rank_count;
+    std::fill_n(shard_ranks.begin() + worker.first_shard, worker.rank_count, 0);
+    plan.participants.push_back(worker);
+  }
+  std::ranges::sort(plan.participants, {}, &Participant::first_shard);
+}
+
 std::uint64_t apply_reductions(std::uint64_t bytes, std::uint32_t reduction_count) {
   for (std::uint32_t index = 0; index < reduction_count; ++index) bytes /= kShortageFactor;
   return bytes;
@@ -115,6 +131,19 @@ std::uint64_t get_plan_memory(const EpochPlan& plan, const ClusterView& view) {
   return plan.full_share_bytes / kFullShare * total_share;
 }
 
+std::uint64_t get_ample_memory(const JobRecord& record) {
+  const JobSpecification& job = record.specification;
+  // With the headroom of an automatic count, the survivors of a fault can take over the lost shards.
+  const std::uint64_t automatic_bytes = std::max(job.memory_bytes, job.in_memory_bytes) / 2 * 3;
+  return std::max({record.get_required_memory(), job.requested_worker_count == 0 ? automatic_bytes : 0,
+                   kShortageFactor * record.memory.exhausted_bytes});
+}
+
+std::vector<NodeId> sort_by_control_load(const ClusterView& view, std::vector<NodeId> node_ids) {
+  std::ranges::stable_sort(node_ids, {}, [&](NodeId node_id) { return get_control_load(view, node_id); });
+  return node_ids;
+}
+
 std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& view,
                                     std::set<NodeId> candidates) {
   std::erase_if(candidates, [&](NodeId node_id) {
@@ -128,13 +157,17 @@ std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& 
   });
   EpochPlan new_plan =
       assign_shards(record, view, choose_workers(record, view, {candidates.begin(), candidates.end()}));
+  const std::size_t worker_count = new_plan.participants.size();
+  if (!plan.participants.empty() &&
+      kWorkersPerVacancy * plan.participants.size() <= (kWorkersPerVacancy - 1) * worker_count)
+    fill_vacant_shards(plan, new_plan, view);
   const std::uint64_t survivor_bytes = get_plan_memory(plan, view);
   const std::uint64_t new_bytes = get_plan_memory(new_plan, view);
   if (new_bytes < record.get_required_memory()) return std::nullopt;
   const bool new_plan_saves_memory = survivor_bytes < new_bytes || new_plan.shard_count < plan.shard_count;
   const bool lack_memory = survivor_bytes < record.get_required_memory() ||
                            (survivor_bytes <= record.memory.exhausted_bytes && new_plan_saves_memory);
-  if (lack_memory || 2 * plan.participants.size() <= new_plan.participants.size()) plan = std::move(new_plan);
+  if (lack_memory || 2 * plan.participants.size() <= worker_count) plan = std::move(new_plan);
   plan.batch_bytes = choose_batch_bytes(plan, record, view);
   return plan;
 }
@@ -152,10 +185,19 @@ std::uint64_t estimate_new_fragment_bytes(const JobRecord& record, const Cluster
 
 std::uint64_t estimate_job_reserve(std::span<const JobRecord* const> jobs, const ClusterView& view) {
   if (jobs.empty()) return 0;
+  JobRecord running_sum;
+  for (const JobRecord* record : jobs) {
+    if (!record->has_epoch()) continue;
+    running_sum.specification.storage_bytes += record->specification.storage_bytes;
+    running_sum.specification.extra_storage_bytes += record->specification.extra_storage_bytes;
+    running_sum.specification.scratch_bytes += record->specification.scratch_bytes;
+  }
+  std::vector<const JobRecord*> records(jobs.begin(), jobs.end());
+  records.push_back(&running_sum);
   const JobRecord* largest = jobs[0];
   std::uint64_t max_bytes = 0;
   std::uint64_t max_scratch_bytes = 0;
-  for (const JobRecord* record : jobs) {
+  for (const JobRecord* record : records) {
     const JobSpecification& job = record->specification;
     if (job.storage_bytes > largest->specification.storage_bytes) largest = record;
     max_bytes = std::max(max_bytes, job.storage_bytes + job.extra_storage_bytes);

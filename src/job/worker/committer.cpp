@@ -21,6 +21,7 @@ constexpr std::size_t kLargeJobNodeCount = 64;
 constexpr double kProgressIntervalSeconds = 0.5;
 /// A job that ends sooner writes only its result.
 constexpr double kMinCommitIntervalSeconds = 0.1;
+constexpr double kMaxCommitsPerSecond = 50;
 constexpr double kWriteFailureTimeoutSeconds = 10;
 
 std::uint32_t find_latest_save_number(const Checkpoint& checkpoint) {
@@ -43,12 +44,18 @@ void log_outcome(const Job& job) {
 
 }  // namespace
 
-Committer::Committer(EtcdClient& etcd, SegmentStore& store, const Job& job)
+double get_min_commit_interval(std::size_t running_job_count) {
+  return std::max(kMinCommitIntervalSeconds, static_cast<double>(running_job_count) / kMaxCommitsPerSecond);
+}
+
+Committer::Committer(EtcdClient& etcd, SegmentStore& store, const Job& job,
+                     std::function<std::size_t()> count_running_jobs)
     : etcd_(etcd),
       store_(store),
       name_(job.name),
       epoch_record_(job.record),
       resumed_round_(job.progress.get_resume_checkpoint().round),
+      count_running_jobs_(std::move(count_running_jobs)),
       pending_{job.progress},
       job_(job),
       checkpoint_writer_(store, Retention::kCheckpoint),
@@ -77,7 +84,7 @@ bool Committer::poll_checkpoint_timer() {
   const std::lock_guard lock(mutex_);
   const bool is_large_job = epoch_record_.plan.participants.size() >= kLargeJobNodeCount;
   const double interval = is_large_job ? kLargeJobCheckpointIntervalSeconds : kCheckpointIntervalSeconds;
-  if (now < checkpoint_clock_ + interval) return false;
+  if (now < checkpoint_clock_ + std::max(interval, min_interval_seconds_)) return false;
   checkpoint_clock_ = now;
   return true;
 }
@@ -149,6 +156,11 @@ void Committer::end_attempt(JobRecord record) {
   task_.request_run();
 }
 
+EpochAge Committer::get_age() const {
+  const std::lock_guard lock(mutex_);
+  return {get_clock_seconds() - start_time_, age_.first_commit_seconds, age_.commit_count};
+}
+
 EpochError Committer::get_error() const {
   const std::lock_guard lock(mutex_);
   if (get_clock_seconds() < publish_time_ + kWriteFailureTimeoutSeconds) return {};
@@ -161,9 +173,11 @@ void Committer::set_usage(UsageSummary usage) {
 }
 
 void Committer::publish_if_due() {
+  const double min_interval = get_min_commit_interval(count_running_jobs_());
   std::unique_lock lock(mutex_);
+  min_interval_seconds_ = min_interval;
   const double interval =
-      pending_.checkpoint == stored_checkpoint_ ? kProgressIntervalSeconds : kMinCommitIntervalSeconds;
+      std::max(min_interval, pending_.checkpoint == stored_checkpoint_ ? kProgressIntervalSeconds : 0);
   if (is_epoch_over_ || (!pending_.final_record && get_clock_seconds() < publish_time_ + interval)) return;
   PendingWrite write = pending_;
   lock.unlock();
@@ -207,6 +221,7 @@ void Committer::write_records(PendingWrite write) {
       pending_.progress.latest_save_number = std::max(pending_.progress.latest_save_number, save_number);
       pending_.progress.committed_at = get_unix_time();
       write.progress = pending_.progress;
+      has_uncommitted_checkpoint_ = true;
     }
   }
   if (write.final_record && write.final_record->attempt != epoch_record_.attempt) {
@@ -221,6 +236,9 @@ void Committer::write_records(PendingWrite write) {
   } else if (outcome == UpdateOutcome::kApplied && write.final_record) {
     log_outcome(job_);
     is_epoch_over_ = true;
+  } else if (outcome == UpdateOutcome::kApplied && std::exchange(has_uncommitted_checkpoint_, false)) {
+    const std::lock_guard lock(mutex_);
+    if (age_.commit_count++ == 0) age_.first_commit_seconds = get_clock_seconds() - start_time_;
   }
 }
 

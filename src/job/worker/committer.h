@@ -11,12 +11,18 @@
 
 namespace dfamin {
 
+/// Returns the least time between two writes of one of `running_job_count` jobs, with which etcd gets at most
+/// 50 a second from all.
+double get_min_commit_interval(std::size_t running_job_count);
+
 /// Records the progress, the checkpoints and the outcome of one epoch, on the node of rank 0. No method
 /// blocks: a thread writes the latest state, and retries until it succeeds or the epoch is over. Thread-safe.
 class Committer {
  public:
   /// `job` has the epoch's record and the progress from which it resumes.
-  Committer(EtcdClient& etcd, SegmentStore& store, const Job& job);
+  Committer(
+      EtcdClient& etcd, SegmentStore& store, const Job& job,
+      std::function<std::size_t()> count_running_jobs = [] { return 1; });
 
   /// Call it before commit_checkpoint. A checkpoint that equals the previous one is not committed, because a
   /// commit counts as progress, and a recurring error would never stall the job.
@@ -39,6 +45,8 @@ class Committer {
 
   /// Queues an attempt with the first seed, because the checkpoint is of an earlier version.
   void discard_checkpoint(const UnsupportedVersionError& error);
+
+  EpochAge get_age() const;
 
   /// Is set while writes have been failing for several seconds.
   EpochError get_error() const;
@@ -65,6 +73,8 @@ class Committer {
   const std::string name_;
   const JobRecord epoch_record_;
   const std::uint32_t resumed_round_;
+  const std::function<std::size_t()> count_running_jobs_;
+  const double start_time_ = get_clock_seconds();
 
   mutable std::mutex mutex_;  ///< Guards this group of members.
   PendingWrite pending_;
@@ -72,12 +82,15 @@ class Committer {
   ProgressMeter meter_{pending_.progress, checkpoint_clock_};
   double publish_time_ = checkpoint_clock_;  ///< Of the last successful write.
   std::string write_error_;
+  double min_interval_seconds_ = get_min_commit_interval(1);
+  EpochAge age_;  ///< As of the last commit.
 
   // Only `task_` uses this group.
   Job job_;
   SliceWriter checkpoint_writer_;
   std::shared_ptr<const Checkpoint> stored_checkpoint_;
   std::optional<std::uint64_t> stored_checksum_;
+  bool has_uncommitted_checkpoint_ = false;
   bool is_epoch_over_ = false;
 
   PeriodicTask task_;

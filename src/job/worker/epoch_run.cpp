@@ -149,7 +149,10 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
   // A shortage on any thread is the cause of whatever error followed it.
   if (const std::optional<MemoryShortage> shortage = get_process_budget().get_shortage())
     report.error = make_shortage_error(*shortage, scratch_space_);
-  if (committer_) committer_->report_usage(request.usage, progress.operation_count);
+  if (!committer_) return;
+  committer_->report_usage(request.usage, progress.operation_count);
+  report.age = committer_->get_age();
+  report.age.seconds = report.is_paused ? 0 : report.age.seconds - pause_point_.get_paused_seconds();
 }
 
 std::uint64_t EpochRun::get_bytes_sent() const {
@@ -237,7 +240,9 @@ std::optional<Checkpoint> EpochRun::start_committer() {
   if (!job || job->revision != job_.revision) throw AbortedError("the epoch has ended");
   {
     const std::lock_guard lock(mutex_);
-    committer_ = std::make_unique<Committer>(node_.etcd, *store_, *job);
+    committer_ = std::make_unique<Committer>(node_.etcd, *store_, *job, [this] {
+      return node_.mirror.get_snapshot()->list_jobs_with_epoch().size();
+    });
   }
   const SegmentRef checkpoint = job->progress.get_resume_checkpoint().segment;
   if (checkpoint.size == 0) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/file.h"
 
 namespace dfamin {
@@ -31,10 +32,12 @@ void PausePoint::pause_if_reached(const Progress& progress, std::string_view ste
       {"number", condition_->number}, {"phase", phase_name}, {"round", progress.round}, {"step", step_name}};
   spdlog::info("event=job_paused file={} position={}", condition_file_.string(), position.dump());
   is_paused_ = true;
+  const auto start_time = Clock::now();
   write_file_atomically(condition_file_.string() + "d", position.dump());
   const std::optional<PauseCondition> reached = condition_;
   while ((condition_ = read_condition()) == reached && !is_aborted_())
     std::this_thread::sleep_for(kPollInterval);
+  paused_seconds_ += std::chrono::duration<double>(Clock::now() - start_time).count();
   is_paused_ = false;
 }
 

@@ -24,7 +24,7 @@ struct PauseCondition {
 
 /// The pause point of one epoch, on rank 0. Inactive unless the environment variable
 /// DFAMIN_TEST_PAUSE_DIRECTORY names a directory that has the file JOB.pause when the epoch starts. Only
-/// tests set it, because a paused job keeps all other jobs of its priority waiting.
+/// tests set it, because a paused job keeps its nodes from all other jobs of its priority.
 class PausePoint {
  public:
   /// A pause also ends when `is_aborted` returns true.
@@ -36,8 +36,9 @@ class PausePoint {
   /// If the condition holds for the arguments, writes them to JOB.paused, and blocks until JOB.pause changes.
   void pause_if_reached(const Progress& progress, std::string_view step_name, bool is_save);
 
-  /// Thread-safe.
+  // Both are thread-safe.
   bool is_paused() const { return is_paused_; }
+  double get_paused_seconds() const { return paused_seconds_; }  ///< Of the pauses that have ended.
 
  private:
   std::optional<PauseCondition> read_condition() const;
@@ -46,6 +47,7 @@ class PausePoint {
   std::function<bool()> is_aborted_;
   std::optional<PauseCondition> condition_;
   std::atomic<bool> is_paused_ = false;
+  std::atomic<double> paused_seconds_ = 0;
 };
 
 }  // namespace dfamin

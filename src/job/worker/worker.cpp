@@ -40,19 +40,22 @@ void Worker::follow_epoch() {
   follow_time_ = Clock::now();
   if (run_) {
     const auto snapshot = node_.mirror.get_snapshot();
-    const Job* job = snapshot->find_job_with_epoch();
-    if (job != nullptr && job->revision == run_->get_epoch()) return;
-    std::unique_ptr<EpochRun> ended_run;  // Joins its ranks after the lock is released.
-    const std::lock_guard lock(mutex_);
-    ended_run = std::move(run_);
+    if (const Job* job = find_own_job(*snapshot); job == nullptr || job->revision != run_->get_epoch()) {
+      std::unique_ptr<EpochRun> ended_run;  // Joins its ranks after the lock is released.
+      const std::lock_guard lock(mutex_);
+      ended_run = std::move(run_);
+    }
   }
 
   const auto snapshot = node_.mirror.get_snapshot();
-  const Job* job = snapshot->find_job_with_epoch();
   // Also on a node that does not compute, whose transfers send fragments to those that do.
-  get_process_budget().set_transfer_mode(job == nullptr ? TransferMode::kConcurrent
-                                                        : job->record.memory.transfer_mode);
-  if (job == nullptr || !is_participant(*job)) return attempt_.reset();
+  TransferMode transfer_mode = TransferMode::kConcurrent;
+  for (const Job* job : snapshot->list_jobs_with_epoch())
+    transfer_mode = std::max(transfer_mode, job->record.memory.transfer_mode);
+  get_process_budget().set_transfer_mode(transfer_mode);
+  if (run_) return;
+  const Job* job = find_own_job(*snapshot);
+  if (job == nullptr) return attempt_.reset();
   if (!attempt_ || attempt_->job_id != job->id || attempt_->attempt != job->record.attempt) {
     attempt_.emplace();
     attempt_->job_id = job->id;
@@ -69,17 +72,20 @@ void Worker::measure_steal() {
   steal_meter_.record_sample(delays, get_clock_seconds());
 }
 
-bool Worker::is_participant(const Job& job) const {
-  return std::ranges::any_of(job.record.plan.participants, [&](const Participant& participant) {
+const Job* Worker::find_own_job(const JobSnapshot& snapshot) const {
+  const Job* job = snapshot.find_job_on_node(node_.config.address.id);
+  const auto is_own_process = [&](const Participant& participant) {
     return participant.node == node_.config.address.id &&
            participant.incarnation == node_.membership.get_incarnation();
-  });
+  };
+  return job != nullptr && std::ranges::any_of(job->record.plan.participants, is_own_process) ? job : nullptr;
 }
 
 WorkerReport Worker::make_report(const ReportRequest& request) const {
   WorkerReport report{.incarnation = node_.membership.get_incarnation(),
                       .mirror_revision = node_.mirror.get_snapshot()->revision,
-                      .has_stalled_disk = node_.storage.is_disk_stalled()};
+                      .has_stalled_disk = node_.storage.is_disk_stalled(),
+                      .is_draining = is_draining_};
   if (request.epoch == 0) {
     report.declines_work = report.has_stalled_disk || node_.storage.get_status().is_disk_full ||
                            Clock::now() < decline_deadline_.load() ||

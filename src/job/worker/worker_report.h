@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "collective/network_meter.h"
+#include "job/worker/epoch_age.h"
 #include "job/worker/usage_meter.h"
 #include "net/rpc.h"
 
@@ -65,6 +66,7 @@ struct WorkerReport {
   std::uint64_t incarnation = 0;
   Revision mirror_revision = 0;
   bool has_stalled_disk = false;  ///< See DiskProbe::is_stalled.
+  bool is_draining = false;       ///< See Worker::begin_drain.
   // The next four fields are set only for a probe.
   bool declines_work = false;  ///< Its disk is full or stalled, it is blocked, or it reaches few nodes.
   std::set<NodeId> stalled_peers;
@@ -75,6 +77,7 @@ struct WorkerReport {
   EpochError error;
   bool is_paused = false;          ///< See PausePoint.
   std::uint64_t commit_count = 0;  ///< Of the epoch. Only the node of rank 0 counts them.
+  EpochAge age;                    ///< Likewise.
   WorkerUsage usage;
   ActivityCounters counters;
   double round_trip_seconds = 0;  ///< The lowest recent mean among a few other nodes.

@@ -12,6 +12,9 @@ def count_coverage(history: History) -> Counter[str]:
                       "commands that failed": sum(reply.exit_code != 0 for reply in history.replies),
                       "progress checks": len(history.select_events("progress")),
                       "progress checks postponed": len(history.select_events("progress_postponed"))})
+    counts["lists with concurrent jobs"] = sum(
+        sum(status["state"] == "running" for status in reply.output) > 1
+        for reply in history.replies if reply.command == "jobs" and reply.exit_code == 0)
     for job in split_by_job(history):
         statuses = [observation.status for observation in job.observations]
         counts["jobs"] += 1
@@ -26,6 +29,7 @@ def count_coverage(history: History) -> Counter[str]:
         for recovery in max((status["recoveries"] for status in statuses), key=len, default=[]):
             counts["recoveries above round 0"] += recovery["resumed_from_round"] > 0
             counts["recoveries after preemption"] += "interrupted by job" in recovery["cause"]
+            counts["recoveries after a drain"] += "SIGTERM" in recovery["cause"]
             counts["recoveries for lack of memory"] += "memory" in recovery["cause"]
             counts["recoveries from damaged scratch files"] += "scratch file" in recovery["cause"]
         counts["downloads"] += len(job.select_successes("download"))

@@ -90,8 +90,26 @@ def check_memory_limits(history: History, _: list[JobHistory]) -> Iterator[str]:
             yield f"node {event['node']} used {event['peak_mib']} MiB, above its {event['limit_mib']} MiB"
 
 
-def check_queue_order(_: History, jobs: list[JobHistory]) -> Iterator[str]:
-    """A job that has never started is not overtaken by a later one of at most its priority."""
+def find_end_time(job: JobHistory) -> float:
+    """Returns when the job had certainly ended, or infinity."""
+    return min([job.get_confirmation_time("delete"),
+                *(entry.reply.end_time for entry in job.observations
+                  if entry.status["state"] in ("complete", "failed", "cancelled"))])
+
+
+def check_queue_order(history: History, jobs: list[JobHistory]) -> Iterator[str]:
+    """A job that has never started is overtaken by a later one of at most its priority only while a third job
+    holds nodes, and only if the later one asks for fewer workers or has another input."""
+    worker_counts = {event["job"]: event["worker_count"] for event in history.select_events("workers")}
+
+    def may_overtake(other: JobHistory, job: JobHistory) -> bool:
+        may_need_less = (worker_counts.get(other.name, 0) < worker_counts.get(job.name, 0)
+                         or other.expected != job.expected)
+        return may_need_less and any(
+            third.get_request_time("submit") < start_times[other.name]
+            and other.get_request_time("submit") < find_end_time(third)
+            for third in jobs if third.name not in (job.name, other.name))
+
     start_times = {job.name: min((entry.reply.end_time for entry in job.observations
                                   if entry.status["phase"]), default=math.inf) for job in jobs}
     for job in jobs:
@@ -103,7 +121,8 @@ def check_queue_order(_: History, jobs: list[JobHistory]) -> Iterator[str]:
         for other in jobs:
             if (start_times[other.name] < last_waiting_time
                     and job.get_confirmation_time("submit") < other.get_request_time("submit")
-                    and other.observations[-1].status["priority"] <= waiting[0].status["priority"]):
+                    and other.observations[-1].status["priority"] <= waiting[0].status["priority"]
+                    and not may_overtake(other, job)):
                 yield f"job {other.name} started before job {job.name}, which was ahead of it"
 
 

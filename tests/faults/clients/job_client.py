@@ -13,6 +13,7 @@ from .workloads import DOWNLOAD_PARTS, Workload, make_download_options
 
 RETRY_INTERVAL_SECONDS = 0.3
 ALL_WORKERS = 1000
+DEFAULT_WORKER_COUNTS = (2, 3, ALL_WORKERS, ALL_WORKERS)
 CANCEL_PROBABILITY = 0.08
 DELETE_PROBABILITY = 0.25
 OTHER_INPUT_PROBABILITY = 0.25
@@ -24,7 +25,8 @@ COMMANDS_WITH_JOB_ID = ("upload", "submit", "wait", "download")
 
 class JobClient:
     def __init__(self, client: RecordingClient, workloads: Sequence[Workload], seed: str,
-                 abort: threading.Event, max_priority: int = 0) -> None:
+                 abort: threading.Event, max_priority: int = 0,
+                 worker_counts: Sequence[int] = DEFAULT_WORKER_COUNTS) -> None:
         """Once `abort` is set, the client repeats no command."""
         self.last_completed_job_start_time = 0.0
         self.job_start_lock = threading.Lock()  # Its holder keeps the client from starting another job.
@@ -34,6 +36,7 @@ class JobClient:
         self._option_random = random.Random(f"{seed}/options")
         self._identity_random = random.Random(f"{seed}/identity")
         self._max_priority = max_priority
+        self._worker_counts = worker_counts
         self._abort = abort
         self._retained_jobs: list[str] = []
         self._ambiguous_job_digests: dict[str, str] = {}  # Of the jobs that were offered another input.
@@ -92,7 +95,8 @@ class JobClient:
         parts = self._random.sample(workload.parts, len(workload.parts))
         for _ in range(self._random.randint(0, len(parts))):
             self._repeat_command("upload", job, parts.pop(), *self._choose_transfer_options())
-        worker_count = self._random.choice((2, 3, ALL_WORKERS, ALL_WORKERS))
+        worker_count = self._random.choice(self._worker_counts)
+        self._client.history.record_event("workers", job=job, worker_count=worker_count)
         priority = self._option_random.randint(0, self._max_priority)
         if self._identity_random.random() < UNIDENTIFIED_SUBMIT_PROBABILITY and self._job_id_options:
             self._client.run_command("submit", job, "--retry-timeout", 0,

@@ -36,6 +36,7 @@ DISK_CHANGES: dict[str, disk_faults.DiskChange] = {
 FAULTS = {
     "none": Fault(lambda _testbed, _node_ids: nullcontext(), weight=0),
     "kill": Fault(process_faults.kill_nodes, ALL_SCOPES, weight=3, disconnects_nodes=True),
+    "drain": Fault(process_faults.drain_nodes, ALL_SCOPES, weight=0, disconnects_nodes=True),
     "rolling_kills": Fault(process_faults.kill_nodes_in_turn, ("all",), weight=0),
     "kill_etcd": Fault(process_faults.kill_etcd, ALL_SCOPES),
     "power_loss": Fault(process_faults.cut_power, ALL_SCOPES, weight=4, disconnects_nodes=True),

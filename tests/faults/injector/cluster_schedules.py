@@ -2,6 +2,7 @@
 
 import random
 
+from ..clients.job_client import ALL_WORKERS
 from .catalog import DISK_CHANGES, FAULTS
 from .schedule import FIRST_TRIGGERS, ROLES, SECOND_FAULTS, FaultStep, Schedule, StaleQuorumStep
 from .testbed import ClusterOptions
@@ -57,6 +58,17 @@ def generate_memory_schedule(seed: int) -> Schedule:
     steps = tuple(generate_short_step(generator) for _ in range(5))
     return Schedule(seed, generator.choice((5, 6)), steps, workloads=MEMORY_WORKLOADS, max_priority=1,
                     cluster_options=ClusterOptions(thread_count=16, memory_limits_mib=(135,)))
+
+
+def generate_concurrent_schedule(seed: int) -> Schedule:
+    """Several jobs of unequal priorities share the nodes, which drain and fail."""
+    generator = random.Random(seed)
+    steps = (FaultStep("drain", "one", "committer", "commit", 1),
+             FaultStep("kill", "one", "coordinator", "commit", 0, True),
+             FaultStep("drain", generator.choice(("minority", "all")), generator.choice(ROLES), "commit"),
+             generate_short_step(generator), generate_short_step(generator))
+    return Schedule(seed, generator.choice((5, 8)), steps, max_priority=2, client_count=4,
+                    worker_counts=(1, 1, 2, 3, 4, ALL_WORKERS))
 
 
 def generate_unequal_schedule(seed: int) -> Schedule:

@@ -76,6 +76,21 @@ class Machine:
         elif peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{self._process.pid}/status").read_text()):
             self._history.record_event("peak_memory", node=self.node_id, peak_mib=int(peak[1]) >> 10,
                                        limit_mib=self._memory_limit_mib)
+        self._end_processes()
+
+    def await_drain(self, timeout: float) -> None:
+        """Follows a SIGTERM. A node that does not end in time is killed."""
+        if not self._process:
+            return
+        try:
+            if exit_code := self._process.wait(max(timeout, 0)):
+                self._history.record_event("node_exit", node=self.node_id, exit_code=exit_code)
+        except subprocess.TimeoutExpired:
+            self._history.record_event("timeout", condition=f"node {self.node_id} has drained")
+        self._end_processes()
+
+    def _end_processes(self) -> None:
+        assert self._process
         self.signal_all_processes(signal.SIGKILL)
         self._process.wait()
         with suppress(ChildProcessError):  # As process 1 of the sandbox, the harness inherits etcd.

@@ -3,6 +3,7 @@
 import itertools
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 
@@ -12,6 +13,7 @@ from .testbed import Testbed
 
 SignalSender = Callable[[Machine, int], None]
 KILL_INTERVAL_SECONDS = 3
+MAX_DRAIN_SECONDS = 20
 
 
 @contextmanager
@@ -39,6 +41,19 @@ def kill_nodes(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
         machine.signal_all_processes(signal.SIGSTOP)
     for machine in machines:
         machine.kill_node()
+    yield
+    for machine in machines:
+        machine.start_node()
+
+
+@contextmanager
+def drain_nodes(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
+    machines = [testbed.machines[node_id] for node_id in node_ids]
+    deadline = time.monotonic() + MAX_DRAIN_SECONDS
+    for machine in machines:
+        machine.signal_node(signal.SIGTERM)
+    for machine in machines:
+        machine.await_drain(deadline - time.monotonic())
     yield
     for machine in machines:
         machine.start_node()

@@ -3,6 +3,7 @@
 import random
 from dataclasses import dataclass
 
+from ..clients.job_client import DEFAULT_WORKER_COUNTS
 from ..clients.workloads import DEFAULT_WORKLOADS
 from .catalog import DISK_CHANGES, FAULTS, TOLERATED_SCOPES
 from .log_watcher import ENGINE_PHASES
@@ -57,6 +58,8 @@ class Schedule:
     cluster_options: ClusterOptions = ClusterOptions()
     max_priority: int = 0  # Each job gets a random priority up to this one.
     trigger_timeout_seconds: float = 8  # Then the fault starts without its trigger.
+    client_count: int = 2  # Each has one job at a time.
+    worker_counts: tuple[int, ...] = DEFAULT_WORKER_COUNTS  # Each job asks for a random one of them.
 
 
 def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:

@@ -160,8 +160,9 @@ def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory
     if schedule.waits_for_cluster:
         testbed.wait_until_redundant()
     config_file = testbed.config_file if schedule.clients_use_voters else testbed.non_voter_config_file
-    with run_clients(config_file, testbed.history, workloads, schedule.seed,
-                     observer_config_file=testbed.config_file, max_priority=schedule.max_priority) as clients:
+    with run_clients(config_file, testbed.history, workloads, schedule.seed, schedule.client_count,
+                     observer_config_file=testbed.config_file, max_priority=schedule.max_priority,
+                     worker_counts=schedule.worker_counts) as clients:
         runner = ScheduleRunner(testbed, clients, schedule)
         try:
             poll_until(testbed.refresh_cluster_status, "the cluster has a coordinator")
