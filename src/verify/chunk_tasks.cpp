@@ -6,8 +6,9 @@
 
 #include "base/record_codec.h"
 #include "rows/row_codec.h"
-#include "rows/row_digest.h"
+#include "rows/row_set.h"
 #include "verify/checks/equivalence.h"
+#include "verify/kernels/row_hashes.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
@@ -115,13 +116,9 @@ std::vector<InputPiece> list_input_pieces(std::span<const PieceTask> tasks) {
 
 void digest_output_piece(const ChunkChecker& checker, const PieceLocation& piece, const RowWalk& walk) {
   const Context& context = checker.context;
-  Buffer<StateId> states;
-  std::uint64_t digest = 0;
-  walk.visit_states(walk.get_rows().patch_targets, [&](const RowWindow<StateId>& window) {
-    list_window_states(window, to_id(piece.first_state), states);
-    digest +=
-        digest_table(context.layout.get_shape(), states, window.table, context.shard.profile.digest_formula);
-  });
+  const std::uint64_t digest =
+      digest_piece(walk, context.layout.get_shape(), list_states(piece.first_state, piece.row_count),
+                   context.shard.profile.digest_formula);
   checker.verified_pieces.push_back({piece, digest});
   context.progress.totals.output_digest += digest;
 }

@@ -11,7 +11,7 @@
 #include "verify/failure_propagation.h"
 #include "verify/kernels/checked_lookup.h"
 #include "verify/kernels/multiset_hash.h"
-#include "verify/kernels/row_walk.h"
+#include "verify/kernels/row_hashes.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace verify {
@@ -259,16 +259,16 @@ class RenumberingCheck {
   std::uint64_t hash_piece(AutomatonIndex automaton, const PieceLocation& location, const PackedRows& rows,
                            std::span<const StateId> row_states, std::span<const StateId> patch_targets) {
     std::uint64_t sum = 0;
-    Buffer<StateId> states;
-    RowWalk(rows).visit_states(patch_targets, [&](const RowWindow<StateId>& window) {
-      states.clear();
-      for (const WalkStep& step : window.steps) states.push_back(row_states[step.row]);
-      hasher_.add_rows(states, window.table, totals_.rows[automaton]);
-      if (automaton == kUserInput) sum += checksum_table(states, window.table);
-      if (automaton == kUserOutput)
-        sum +=
-            digest_table(ranges_[automaton].get_shape(), states, window.table, shard_.profile.digest_formula);
-    });
+    const RowWalk walk(rows);
+    Buffer<LinearHash> hashes(rows.get_row_count());
+    if (automaton == kUserInput) {
+      sum = hash_and_checksum_rows(walk, row_states, patch_targets, hasher_.get_linear_hasher(), hashes);
+    } else {
+      hash_rows(walk, patch_targets, hasher_.get_linear_hasher(), hashes);
+    }
+    hasher_.add_rows(row_states, hashes, totals_.rows[automaton]);
+    if (automaton == kUserOutput)
+      sum = digest_piece(walk, ranges_[automaton].get_shape(), row_states, shard_.profile.digest_formula);
     totals_.piece_balance -= hash_location(automaton, location);
     return sum;
   }
@@ -316,7 +316,6 @@ class RenumberingCheck {
   MultisetHasher hasher_;
   std::vector<PieceRange> ranges_;
   std::vector<RowSetCodec> codecs_;
-  Buffer<StateId> table_;  ///< Of the last hashed piece.
   Buffer<VerifiedPiece> output_pieces_;
   RenumberingTotals totals_;
 };

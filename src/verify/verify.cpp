@@ -6,6 +6,7 @@
 #include "verify/checks/equivalence.h"
 #include "verify/checks/numbering.h"
 #include "verify/kernels/member_counts.h"
+#include "verify/kernels/prefetched_pieces.h"
 #include "verify/sweep.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -137,6 +138,7 @@ Totals sweep_rows(const Context& context, LocalInput input, std::optional<Distin
                   Buffer<VerifiedPiece>& verified) {
   const OutputPieces output_pieces = locate_output_pieces(context);
   CertificateReader reader(context, output_pieces);
+  PrefetchedPieces first_rows(context.shard.store, output_pieces.rows, choose_batch_bytes(context) / 4);
   Buffer<StateId> member_counts;
   std::unique_ptr<ReachabilityCheck> reachability;
   if (context.progress.get_saved_input().position != kNoState) {
@@ -148,16 +150,26 @@ Totals sweep_rows(const Context& context, LocalInput input, std::optional<Distin
   LocalCertificate certificate = reader.read_lineage();
   std::vector<PieceTask> tasks = make_tasks(context, std::move(input.pieces), reachability.get(),
                                             std::move(member_counts), output_pieces, certificate);
-  reader.read_records(certificate);
-  const Ancestry ancestry(context, std::move(certificate));
-
   const std::size_t batch_bytes = choose_batch_bytes(context);
-  const std::size_t used_bytes = count_task_bytes(tasks) + ancestry.get_memory_size() + batch_bytes;
   // The other half is slack.
+  const auto get_spare_bytes = [&, used_bytes =
+                                       count_task_bytes(tasks) + batch_bytes](std::size_t certificate_bytes) {
+    return context.shard.memory.get_spare_bytes(used_bytes + certificate_bytes) / 2;
+  };
+  reader.read_records(certificate, get_spare_bytes(certificate.get_memory_size()));
+  const Ancestry ancestry(context, std::move(certificate));
   keys.emplace(context.shard, context.progress.get_saved_signatures().key_segments,
-               context.shard.memory.get_spare_bytes(used_bytes) / 2);
-  return sweep_chunks({context, reachability.get(), ancestry, *keys, verified}, std::move(tasks),
-                      batch_bytes);
+               get_spare_bytes(ancestry.get_memory_size()));
+  first_rows.attach_pieces(tasks);
+  try {
+    return sweep_chunks({context, reachability.get(), ancestry, *keys, verified}, std::move(tasks),
+                        batch_bytes);
+  } catch (...) {
+    // The failure of the requesting rank then says nothing about the result.
+    if (ancestry.has_scratch_error())
+      throw ScratchError("the scratch file of the certificate's records is unreadable");
+    throw;
+  }
 }
 
 VerifiedResult run_checks(const Shard& shard, const VerificationTask& task, ByteSpan initial_state) {

@@ -8,7 +8,7 @@
 #include "rows/row_hasher.h"
 #include "shard/lookup_plan.h"
 #include "verify/kernels/multiset_hash.h"
-#include "verify/kernels/row_walk.h"
+#include "verify/kernels/row_hashes.h"
 #include "verify/kernels/splits.h"
 #include "verify/kernels/target_blocks.h"
 
@@ -51,21 +51,26 @@ TEST(AliasingTest, RowHashes) {
   expect_whole_row_counts(kSymbolCount, [&](StateId state, Table table) {
     return identity.hash_table({&state, 1}, table);
   });
-  expect_whole_row_counts(kSymbolCount, [&](StateId state, Table table) {
-    verify::MultisetHash hash;
-    multiset.add_rows({&state, 1}, table, hash);
-    return hash;
-  });
-  expect_whole_row_counts(kSymbolCount, [&](StateId state, Table table) {
-    PackedRows packed;
-    pack_rows({kSymbolCount, {narrow_cast<Label>(table[0])}, Buffer<StateId>(table.subspan(1))}, packed);
-    std::uint64_t checksum = 0;
-    verify::RowWalk(packed).visit_states(packed.patch_targets, [&](const auto& window) {
-      checksum += checksum_table(state, kSymbolCount, window.table);
-    });
-    EXPECT_EQ(checksum, checksum_table(state, kSymbolCount, table));
-    return checksum;
-  });
+  // A row of distinct targets has one patch for each symbol, and any other has sets of symbols.
+  for (const StateId step : {0, 1}) {
+    const auto sum_row = [&](StateId state, Table table) {
+      DenseRows rows{kSymbolCount, {narrow_cast<Label>(table[0])}, Buffer<StateId>(table.subspan(1))};
+      for (std::size_t symbol = 0; symbol < kSymbolCount; ++symbol) rows.targets[symbol] += step * symbol;
+      PackedRows packed;
+      pack_rows(rows, packed);
+      std::array<verify::LinearHash, 1> contents;
+      const std::uint64_t checksum = verify::hash_and_checksum_rows(
+          verify::RowWalk(packed), {&state, 1}, packed.patch_targets, multiset.get_linear_hasher(), contents);
+      EXPECT_EQ(checksum, checksum_rows(state, rows));
+      verify::MultisetHash hash;
+      multiset.add_rows({&state, 1}, contents, hash);
+      return std::pair(hash, checksum);
+    };
+    expect_whole_row_counts(kSymbolCount,
+                            [&](StateId state, Table table) { return sum_row(state, table).first; });
+    expect_whole_row_counts(kSymbolCount,
+                            [&](StateId state, Table table) { return sum_row(state, table).second; });
+  }
   expect_all_bits_count([&](StateId state) { return identity.hash_states({&state, 1}); });
   expect_all_bits_count([&](StateId state) { return digest_shape({kMaxStateCount, 1, state}); });
 }

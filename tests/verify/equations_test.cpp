@@ -1,3 +1,5 @@
+#include "tests/support/temporary_directory.h"
+#include "tests/verify/naive_checker.h"
 #include "tests/verify/naive_refinement.h"
 #include "tests/verify/stored_proof.h"
 
@@ -196,6 +198,58 @@ TEST(EquationsTest, RejectsRulesThatDifferBetweenRanks) {
         stored.get_verdict({.rank_count = kRankCount,
                             .edit_header = [](Quotient& header) { header.rules[0].lanes[0].symbol = 1; }}),
         HasSubstr("has other rules than rank 0"));
+  }
+}
+
+// Each state of a chain is born in its own round, and most rounds share the last bit of a RuleMask.
+TEST(EquationsTest, ChecksEachValueOfManyRules) {
+  constexpr StateId kStateCount = 400;
+  std::vector<std::vector<StateId>> rows(kStateCount, {1, kStateCount - 1, 0});
+  for (StateId state = 0; state + 1 < kStateCount; ++state) rows[state] = {0, state + 1, 0};
+  std::vector<RoundRule> rules;
+  for (std::uint32_t round = 1; round <= 50; ++round)
+    rules.push_back({round, round % 3 == 0 ? JumpRule::kPathHash : JumpRule::kDistance, {{1, 0}}});
+  for (RoundRule& rule : rules) rule.lanes.resize(rule.rule == JumpRule::kPathHash ? 1 : 0);
+  const Proof original = build_proof(make_automaton(rows), rules);
+  expect_verdict(original, kAccepted);
+  std::mt19937 random(1);
+  int rejected_count = 0;
+  for (std::uint32_t round = 25; round <= 50; ++round) {
+    Proof proof = original;
+    const auto child = std::ranges::find(proof.lineage, round, &Lineage::birth_round);
+    ASSERT_NE(child, proof.lineage.end()) << round;
+    set_record(proof, random() % 2 == 0 ? StateId{child->parent} : child - proof.lineage.begin(),
+               {round, kValue, 0, 20 * kUnit});
+    const bool is_accepted = StoredProof(proof, /*is_remote=*/round % 2 == 0).get_verdict({2}) == kAccepted;
+    EXPECT_EQ(is_accepted, is_valid_proof(proof)) << round;
+    rejected_count += is_accepted ? 0 : 1;
+  }
+  EXPECT_GT(rejected_count, 20);
+}
+
+TEST(EquationsTest, ReadsRecordsFromAScratchFileAndReportsItsDamage) {
+  std::mt19937 random(2);
+  const Proof proof =
+      build_proof(generate_automaton(random, 3000), {{1, JumpRule::kDistance}, {2, JumpRule::kPathHash}});
+  const TemporaryDirectory directory;
+  std::mutex mutex;
+  std::vector<std::filesystem::path> paths;
+  const auto add_path = [&](std::string_view content_name, const std::filesystem::path& path) {
+    const std::scoped_lock lock(mutex);
+    if (content_name == "records") paths.push_back(path);
+  };
+  ScratchSpace space(directory.get_path(), {.report_new_file = add_path});
+  for (const bool is_remote : {false, true}) {
+    StoredProof stored(proof, is_remote);
+    RunOptions options{.rank_count = 2, .batch_bytes = 1};
+    options.memory = {0, &space};
+    EXPECT_EQ(stored.get_verdict(options), kAccepted);
+    EXPECT_EQ(std::exchange(paths, {}).size(), 2);
+    options.save_progress = [&](const Bytes& /*save*/) {
+      for (const std::filesystem::path& path : std::exchange(paths, {}))
+        std::filesystem::resize_file(path, 0);
+    };
+    EXPECT_THROW(stored.get_verdict(options), ScratchError);
   }
 }
 

@@ -5,10 +5,11 @@
 
 #include "base/memory_store.h"
 #include "collective/in_process.h"
+#include "rows/row_set.h"
 #include "tests/support/temporary_directory.h"
-#include "tests/verify/naive_proof.h"
+#include "tests/verify/stored_proof.h"
 #include "verify/kernels/distinct_keys.h"
-#include "verify/kernels/row_walk.h"
+#include "verify/kernels/row_hashes.h"
 #include "verify/kernels/target_blocks.h"
 
 namespace dfamin::verify {
@@ -35,11 +36,10 @@ void run_on_instruction_sets(const auto& test) {
 }
 
 LinearHash hash_targets(const LinearHasher& hasher, std::span<const StateId> targets) {
-  Buffer<StateId> row{0};
-  row.append(targets);
-  Buffer<LinearHash> hashes;
-  hasher.hash_rows(std::span(row).first(1 + hasher.get_symbol_count()), hashes);
-  return hashes[0];
+  LinearHash hash;
+  for (std::size_t symbol = 0; symbol < hasher.get_symbol_count(); ++symbol)
+    hash = hash + hasher.hash_change(symbol, 0, targets[symbol]);
+  return hash;
 }
 
 TEST(RowWalkTest, VisitsEachRowOnceWithItsTargets) {
@@ -93,19 +93,68 @@ TEST(RowWalkTest, ExpandsTheDeepestStackOfTheLargestPiece) {
   EXPECT_EQ(row_count, kRowCount);
 }
 
-TEST(LinearHasherTest, DependsOnEachWordAndOnNoPadding) {
+TEST(RowHashesTest, EqualTheSumsOverAllSymbolsOfEachRow) {
+  run_on_instruction_sets([] {
+    std::mt19937 random(1);
+    for (int iteration = 0; iteration < 60; ++iteration) {
+      const DenseRows dense = generate_automaton(random, 300).rows;
+      PackedRows rows;
+      if (iteration % 2 == 0) {
+        pack_rows(dense, rows);
+      } else {
+        rows = draw_packed_rows(dense, random);
+      }
+      const auto map_state = [](StateId state) { return ~state * 0x9E3779B1; };
+      Buffer<StateId> patch_states(rows.patch_targets.size());
+      std::ranges::transform(rows.patch_targets, patch_states.begin(), map_state);
+      const MultisetHasher multiset(ByteReader(draw_multiset_key(rows.symbol_count)), rows.symbol_count);
+      const LinearHasher& hasher = multiset.get_linear_hasher();
+      std::vector<LinearHash> hashes(rows.get_row_count());
+      ASSERT_EQ(
+          hash_and_checksum_rows(RowWalk(rows), list_states(7, hashes.size()), patch_states, hasher, hashes),
+          checksum_rows(7, dense));
+      for (std::size_t row = 0; row < hashes.size(); ++row) {
+        std::vector<StateId> targets(rows.symbol_count);
+        std::ranges::transform(dense.get_row(row), targets.begin(), map_state);
+        ASSERT_EQ(hashes[row], hasher.hash_label(dense.labels[row]) + hash_targets(hasher, targets));
+      }
+    }
+  });
+}
+
+TEST(RoundRangeTest, IncludesItsRoundsAfterCodingAndAtAParent) {
+  constexpr std::array kRounds{0U, 1U, 6U, 7U, 8U, 9U, 65527U, 65534U, 65535U, 65536U, kMaxRound};
+  const auto includes_rounds = [](RoundRange range, std::uint32_t first, std::uint32_t last) {
+    return range.get_first_round() <= first && range.get_last_round() >= last;
+  };
+  for (const std::uint32_t first : kRounds) {
+    for (const std::uint32_t last : kRounds) {
+      if (last < first) continue;
+      RoundRange range;
+      range.include_range({first, last});
+      for (const std::uint32_t length_count : {1, 8}) {
+        const RoundRange decoded = RoundRange::decode_range(range.encode_range(length_count), length_count);
+        EXPECT_TRUE(includes_rounds(decoded, first, last));
+        EXPECT_EQ(decoded.get_first_round(), range.get_first_round());
+      }
+      for (const std::uint32_t birth_round : kRounds) {
+        if (birth_round < first) continue;
+        EXPECT_TRUE(range.needs_parent(get_birth(birth_round)));
+        EXPECT_TRUE(includes_rounds(range.get_parent_range(get_birth(birth_round)), first,
+                                    std::min(last, birth_round)));
+      }
+    }
+  }
+}
+
+TEST(LinearHasherTest, DependsOnEachWord) {
   for (const std::uint32_t symbol_count : {1, 7, 16, 20, 64, 70}) {
     const MultisetHasher multiset(ByteReader(draw_multiset_key(symbol_count)), symbol_count);
     const LinearHasher& hasher = multiset.get_linear_hasher();
     std::set<std::array<std::uint64_t, LinearHash::kSumCount>> hashes{LinearHash{}.sums,
                                                                       hasher.hash_label(1).sums};
-    run_on_instruction_sets([&] {
-      for (std::uint32_t symbol = 0; symbol < symbol_count + kRowPadding; ++symbol) {
-        std::vector<StateId> targets(symbol_count + kRowPadding);
-        targets[symbol] = 1;
-        hashes.insert(hash_targets(hasher, targets).sums);
-      }
-    });
+    for (std::uint32_t symbol = 0; symbol < symbol_count; ++symbol)
+      hashes.insert(hasher.hash_change(symbol, 0, 1).sums);
     for (std::uint32_t word = 0; word < 2 * kMaxLaneCount; ++word) {
       hashes.insert(hasher.hash_result(word / 2, std::uint64_t{1} << word % 2 * 32).sums);
     }

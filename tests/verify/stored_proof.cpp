@@ -65,29 +65,6 @@ std::vector<SymbolSet> draw_patches(std::span<const StateId> row, std::span<cons
   return sets;
 }
 
-/// Returns a valid form of `rows` with arbitrary references, needless patches and repeated symbol sets.
-PackedRows draw_packed_rows(const DenseRows& rows, std::mt19937& random) {
-  PackedRows packed{.symbol_count = rows.symbol_count, .labels = rows.labels, .patch_offsets = {0}};
-  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
-    const std::size_t reference = row - random() % (1 + std::min<std::size_t>(row, 1U << random() % 12));
-    const bool allows_sets = packed.symbol_sets.size() + std::size_t{2} * rows.symbol_count <= UINT16_MAX;
-    const std::vector<SymbolSet> sets = draw_patches(
-        rows.get_row(row), reference == row ? std::span<const StateId>() : rows.get_row(reference),
-        allows_sets, random);
-    for (const SymbolSet& set : sets) {
-      const std::size_t symbol = set.first_symbol + std::countr_zero(set.mask);
-      const bool is_set = !std::has_single_bit(set.mask) ||
-                          (allows_sets && sets.size() < rows.symbol_count && random() % 4 == 0);
-      packed.patch_targets.push_back(rows.get_row(row)[symbol]);
-      packed.patch_symbols.push_back(is_set ? rows.symbol_count + packed.symbol_sets.size() : symbol);
-      if (is_set) packed.symbol_sets.push_back(set);
-    }
-    packed.references.push_back(reference);
-    packed.patch_offsets.push_back(packed.patch_targets.size());
-  }
-  return packed;
-}
-
 StoredAutomaton store_rows(SegmentStore& store, const PieceEnds& ends, const Automaton& automaton,
                            std::mt19937* patch_random) {
   const auto encode_piece = [&](StateId first, StateId count) {
@@ -112,6 +89,28 @@ Dataset store_column(SegmentStore& store, const PieceEnds& ends, const std::vect
 }
 
 }  // namespace
+
+PackedRows draw_packed_rows(const DenseRows& rows, std::mt19937& random) {
+  PackedRows packed{.symbol_count = rows.symbol_count, .labels = rows.labels, .patch_offsets = {0}};
+  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+    const std::size_t reference = row - random() % (1 + std::min<std::size_t>(row, 1U << random() % 12));
+    const bool allows_sets = packed.symbol_sets.size() + std::size_t{2} * rows.symbol_count <= UINT16_MAX;
+    const std::vector<SymbolSet> sets = draw_patches(
+        rows.get_row(row), reference == row ? std::span<const StateId>() : rows.get_row(reference),
+        allows_sets, random);
+    for (const SymbolSet& set : sets) {
+      const std::size_t symbol = set.first_symbol + std::countr_zero(set.mask);
+      const bool is_set = !std::has_single_bit(set.mask) ||
+                          (allows_sets && sets.size() < rows.symbol_count && random() % 4 == 0);
+      packed.patch_targets.push_back(rows.get_row(row)[symbol]);
+      packed.patch_symbols.push_back(is_set ? rows.symbol_count + packed.symbol_sets.size() : symbol);
+      if (is_set) packed.symbol_sets.push_back(set);
+    }
+    packed.references.push_back(reference);
+    packed.patch_offsets.push_back(packed.patch_targets.size());
+  }
+  return packed;
+}
 
 StoredProof::StoredProof(const Proof& proof, bool is_remote, std::mt19937* patch_random)
     : store(is_remote),

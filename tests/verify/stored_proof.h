@@ -6,10 +6,14 @@
 #include <string>
 
 #include "base/memory_store.h"
+#include "rows/packed_rows.h"
 #include "tests/verify/naive_proof.h"
 #include "verify/verify.h"
 
 namespace dfamin {
+
+/// Returns a valid form of `rows` with arbitrary references, needless patches and repeated symbol sets.
+PackedRows draw_packed_rows(const DenseRows& rows, std::mt19937& random);
 
 using testing::HasSubstr;
 

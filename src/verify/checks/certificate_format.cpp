@@ -63,6 +63,19 @@ std::vector<SegmentRange> list_ranges(const OutputPieces& pieces) {
 
 }  // namespace
 
+std::size_t LocalCertificate::get_memory_size() const {
+  std::size_t size = std::span(origins).size_bytes();
+  for (const StoredRecords& piece : record_pieces) size += std::span(piece.records).size_bytes();
+  return size;
+}
+
+void RecordCursor::select_piece(std::uint32_t record) {
+  const std::uint32_t* end = std::ranges::upper_bound(certificate_.record_offsets, record);
+  piece_ = &certificate_.record_pieces[end - certificate_.record_offsets.begin() - 1];
+  piece_offset_ = end[-1];
+  piece_size_ = end[0] - end[-1];
+}
+
 CertificateReader::CertificateReader(const Context& context, const OutputPieces& pieces)
     : context_(context),
       pieces_(pieces),
@@ -86,7 +99,8 @@ LocalCertificate CertificateReader::read_lineage() {
   return certificate;
 }
 
-void CertificateReader::read_records(LocalCertificate& certificate) {
+void CertificateReader::read_records(LocalCertificate& certificate, std::size_t max_memory_bytes) {
+  ScratchWriter scratch_writer(context_.shard.memory.scratch_space, "records");
   const RuleIndex rules(context_.task.quotient.rules);
   LocalCertificate::Origin* origin = certificate.origins.data();
   for (const PieceLocation& piece : pieces_.records) {
@@ -94,13 +108,20 @@ void CertificateReader::read_records(LocalCertificate& certificate) {
     const std::uint32_t offset = certificate.get_record_count();
     if (offset + stored.records.size() > UINT32_MAX)
       throw_narrowing_error(offset + stored.records.size(), UINT32_MAX);
-    Buffer<Record>& records = certificate.record_pieces.emplace_back();
+    auto& [records, spilled] = certificate.record_pieces.emplace_back();
     records.reserve(stored.records.size());
     for (RowOffset row = 0; row < piece.row_count; ++row) {
       origin++->first_record = narrow_cast(offset + records.size());
       append_records(to_id(piece.first_state + row), stored.get_records(row), rules, records);
     }
     certificate.record_offsets.push_back(narrow_cast(offset + records.size()));
+    const ByteSpan bytes = std::as_bytes(std::span(records));
+    if (bytes.size() > max_memory_bytes) spilled = scratch_writer.append_record(bytes);
+    if (spilled) {
+      records = {};
+    } else {
+      max_memory_bytes -= std::min(max_memory_bytes, bytes.size());
+    }
   }
   certificate.origins.back().first_record = certificate.get_record_count();
 }

@@ -38,6 +38,12 @@ struct Record {
   PackedUint64 value;
 };
 
+/// The records of one piece, in memory or in a scratch file.
+struct StoredRecords {
+  Buffer<Record> records;
+  std::optional<ScratchRecord> spilled;
+};
+
 /// The certificate of this rank's output states.
 struct LocalCertificate {
   struct Origin {
@@ -48,18 +54,44 @@ struct LocalCertificate {
 
   std::span<const Origin> get_origins() const { return std::span(origins).first(origins.size() - 1); }
 
+  std::size_t get_memory_size() const;
+
   std::uint32_t get_record_count() const { return record_offsets.back(); }
 
-  /// Returns the records from `first_record` to the end of its piece. Requires that it exists.
-  std::span<const Record> select_records(std::uint32_t first_record) const {
-    const std::size_t piece =
-        std::ranges::upper_bound(record_offsets, first_record) - record_offsets.begin() - 1;
-    return std::span(record_pieces[piece]).subspan(first_record - record_offsets[piece]);
+  Buffer<Origin> origins;                    ///< By local index. A further one has the end of the records.
+  std::vector<StoredRecords> record_pieces;  ///< One growing array would need twice the memory.
+  Buffer<std::uint32_t> record_offsets{0};   ///< Of each piece, and the end.
+};
+
+/// Reads the records of a LocalCertificate, fastest in ascending order.
+class RecordCursor {
+ public:
+  explicit RecordCursor(const LocalCertificate& certificate) : certificate_(certificate) {}
+
+  /// Returns the records [`first`, `end`), which are valid until the next call. Requires that they are in one
+  /// piece, and at least one. Throws ScratchError.
+  std::span<const Record> read_records(std::uint32_t first, std::uint32_t end) {
+    if (first - piece_offset_ >= piece_size_) select_piece(first);
+    if (!piece_->spilled) return {&piece_->records[first - piece_offset_], end - first};
+    const std::byte* bytes = window_.read_range(*piece_->spilled, (first - piece_offset_) * sizeof(Record),
+                                                (end - piece_offset_) * sizeof(Record));
+    return {reinterpret_cast<const Record*>(bytes), end - first};
   }
 
-  Buffer<Origin> origins;                     ///< By local index. A further one has the end of the records.
-  std::vector<Buffer<Record>> record_pieces;  ///< One growing array would need twice the memory.
-  Buffer<std::uint32_t> record_offsets{0};    ///< Of each piece, and the end.
+  /// Has an effect only in the piece of the last read.
+  void prefetch_record(std::uint32_t index) const {
+    __builtin_prefetch(piece_->records.data() +
+                       std::min<std::size_t>(index - piece_offset_, piece_->records.size()));
+  }
+
+ private:
+  void select_piece(std::uint32_t record);
+
+  const LocalCertificate& certificate_;
+  const StoredRecords* piece_ = nullptr;
+  std::uint32_t piece_offset_ = 0;
+  std::uint32_t piece_size_ = 0;
+  ScratchWindow window_;
 };
 
 /// Reads the certificate ahead of its use. Checks all but the order of births, which lineage.h checks, and
@@ -71,8 +103,8 @@ class CertificateReader {
   /// Returns a certificate without records.
   LocalCertificate read_lineage();
 
-  /// Follows read_lineage, and completes its result.
-  void read_records(LocalCertificate& certificate);
+  /// Follows read_lineage, and completes its result. Records beyond `max_memory_bytes` go to a scratch file.
+  void read_records(LocalCertificate& certificate, std::size_t max_memory_bytes);
 
  private:
   const Context& context_;

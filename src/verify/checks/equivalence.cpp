@@ -1,5 +1,6 @@
 #include "verify/checks/equivalence.h"
 
+#include "rows/row_set.h"
 #include "verify/kernels/row_hashes.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
@@ -35,8 +36,8 @@ void EquivalenceCheck::check_members(const InputPiece& piece, std::span<const Li
 
 void EquivalenceCheck::check_piece(const InputPiece& piece, std::span<const StateId> mapped_targets) {
   Buffer<LinearHash> hashes(piece.rows.get_row_count());
-  sums_.checksum += hash_and_checksum_rows(RowWalk(piece.rows), piece.first_state, mapped_targets,
-                                           hasher_.get_linear_hasher(), hashes);
+  sums_.checksum += hash_and_checksum_rows(RowWalk(piece.rows), list_states(piece.first_state, hashes.size()),
+                                           mapped_targets, hasher_.get_linear_hasher(), hashes);
   check_members(piece, hashes);
 }
 

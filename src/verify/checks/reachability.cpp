@@ -103,10 +103,23 @@ void ReachabilityCheck::mark_proved(std::span<const std::uint32_t> indexes,
                                     std::span<const SearchDepth> source_depths) const {
   const SearchDepth* depths = depths_ ? depths_->get_memory().data() : nullptr;
   std::uint8_t* flags = is_unproved_.get_memory().data();
-  for (std::size_t request = 0; request < indexes.size(); ++request) {
-    const std::size_t index = indexes[request];
-    // Most targets are proved already. Needless stores would make the ranks contend for their cache lines.
-    if (read_flag(flags[index]) && source_depths[request] < (depths == nullptr ? 1 : depths[index]))
+  // Both tests are unpredictable, so each shortens a list. Needless stores would make the ranks contend for
+  // their cache lines.
+  std::array<std::uint32_t, 1024> selected;
+  for (std::size_t first = 0; first < indexes.size(); first += selected.size()) {
+    const std::span<const std::uint32_t> group =
+        indexes.subspan(first, std::min(selected.size(), indexes.size() - first));
+    std::size_t count = 0;
+    for (std::uint32_t offset = 0; offset < group.size(); ++offset) {
+      selected[count] = offset;
+      count += std::atomic_ref(flags[group[offset]]).load(std::memory_order_relaxed);
+    }
+    for (const std::uint32_t offset : std::span(selected.data(), std::exchange(count, 0))) {
+      selected[count] = group[offset];
+      count += static_cast<std::size_t>(source_depths[first + offset] <
+                                        (depths == nullptr ? 1 : depths[group[offset]]));
+    }
+    for (const std::uint32_t index : std::span(selected.data(), count))
       std::atomic_ref(flags[index]).store(0, std::memory_order_relaxed);
   }
 }

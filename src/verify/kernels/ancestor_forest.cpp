@@ -83,7 +83,7 @@ void AncestorForest::inherit_rules(const RuleIndex& rules, std::uint32_t first, 
         const AncestorNode& child = nodes[search.ancestor];
         // A child reads its parent's source of its own birth round, and no later record.
         const RuleMask inherited = access_rules(child.parent_index).load(std::memory_order_relaxed) &
-                                   make_rule_mask(0, rules.find_first_rule(child.birth));
+                                   rules.select_rules_until(child.birth - 1);
         const std::atomic_ref own = access_rules(search.origin);
         own.store(own.load(std::memory_order_relaxed) | inherited, std::memory_order_relaxed);
         searches[count] = {search.origin, child.parent_index};
@@ -98,8 +98,8 @@ void AncestorForest::add_marks(const RuleIndex& rules, std::span<const RoundRang
   if (record_rules.empty()) return;
   for (std::size_t index = 0; index < indexes.size(); ++index) {
     prefetch_to_l2(&record_rules[indexes[std::min(index + kPrefetchDistance, indexes.size() - 1)]]);
-    const RuleMask read_rules = make_rule_mask(rules.find_first_rule(ranges[index].get_first_round()),
-                                               rules.find_first_rule(ranges[index].get_last_round() + 1));
+    const RuleMask read_rules = rules.select_rules_from(ranges[index].get_first_round()) &
+                                rules.select_rules_until(ranges[index].get_last_round());
     indexes[index] |= static_cast<NodeHandle>(
                           (record_rules[indexes[index]] & read_rules & rules.get_distance_rules()) != 0) *
                       kHasDistance;

@@ -45,17 +45,14 @@ Buffer<Record> copy_records(const LocalCertificate& certificate, std::span<const
     max_count += selection.end_record - selection.first_record;
   Buffer<Record> records(max_count);
   Record* end = records.data();
-  std::span<const Record> piece;
-  std::uint32_t piece_offset = 0;
+  RecordCursor cursor(certificate);
   for (std::size_t index = 0; index < selections.size(); ++index) {
-    const std::uint32_t ahead =
-        selections[std::min(index + kPrefetchDistance, selections.size() - 1)].first_record;
-    __builtin_prefetch(piece.data() + std::min<std::size_t>(ahead - piece_offset, piece.size()));
     const auto [first_record, end_record, first_rule, end_rule, request] = selections[index];
-    if (first_record - piece_offset >= piece.size())
-      piece = certificate.select_records(piece_offset = first_record);
+    const std::span<const Record> all_records = cursor.read_records(first_record, end_record);
+    cursor.prefetch_record(
+        selections[std::min(index + kPrefetchDistance, selections.size() - 1)].first_record);
     const Record* const begin = end;
-    for (const Record& record : piece.subspan(first_record - piece_offset, end_record - first_record)) {
+    for (const Record& record : all_records) {
       *end = record;
       end += static_cast<std::size_t>(record.key.get_rule_index() - first_rule < end_rule - first_rule);
     }
@@ -71,8 +68,7 @@ Ancestry::Ancestry(const Context& context, LocalCertificate certificate)
     : rules_(context.task.quotient.rules),
       // The last round only selects records.
       range_length_count_(context.task.quotient.rules.empty() ? 1 : 8),
-      memory_size_(std::span(certificate.origins).size_bytes() +
-                   certificate.get_record_count() * sizeof(Record)),
+      memory_size_(certificate.get_memory_size()),
       certificate_(std::move(certificate)),
       shared_forest_(build_shared_forest(context, certificate_)),
       lookup_(context.shard, std::bind_front(&OutputLayout::find_owner, &context.layout),
@@ -101,7 +97,13 @@ CheckedLookup::Message Ancestry::answer_request(std::span<const std::uint32_t> i
     selection += static_cast<std::size_t>(origin[0].first_record != origin[1].first_record);
   }
   parents.resize(parent - parents.data());
-  Buffer<Record> records = copy_records(certificate_, {selections.data(), selection}, replies);
+  Buffer<Record> records;
+  try {
+    records = copy_records(certificate_, {selections.data(), selection}, replies);
+  } catch (const ScratchError& error) {
+    has_scratch_error_ = true;
+    throw CorruptDataError(error.what());
+  }
   return {CheckedLookup::Column::wrap_records(std::move(replies)),
           CheckedLookup::Column::wrap_records(std::move(parents)),
           CheckedLookup::Column::wrap_records(std::move(records))};

@@ -25,6 +25,9 @@ class Ancestry {
   /// Of this rank's share.
   std::size_t get_memory_size() const { return memory_size_; }
 
+  /// Whether a request has failed because of this rank's scratch file.
+  bool has_scratch_error() const { return has_scratch_error_; }
+
   /// Whether the ranges of a request have any effect.
   bool uses_ranges() const { return !shared_forest_ || !rules_.is_empty(); }
 
@@ -51,6 +54,7 @@ class Ancestry {
   std::size_t memory_size_;
   LocalCertificate certificate_;  ///< Empty if there is a `shared_forest_`.
   std::shared_ptr<const AncestorForest> shared_forest_;
+  mutable std::atomic<bool> has_scratch_error_ = false;
   CheckedLookup lookup_;
 };
 

@@ -55,7 +55,8 @@ std::pair<Envelope, Message> read_message(ByteSpan bytes) {
   return {Envelope{is_encoded, reader.read_value<std::uint64_t>()}, std::move(message)};
 }
 
-/// Returns the index of each of the ascending `states`, which must be in `ranges`.
+}  // namespace
+
 Buffer<std::uint32_t> find_local_indexes(std::span<const Chunk> ranges, std::span<const StateId> states) {
   Buffer<std::uint32_t> indexes(states.size());
   const auto get_end_state = [](const Chunk& range) { return range.first_state + range.state_count; };
@@ -73,8 +74,6 @@ Buffer<std::uint32_t> find_local_indexes(std::span<const Chunk> ranges, std::spa
   }
   return indexes;
 }
-
-}  // namespace
 
 LookupPlan list_distinct_states(std::span<const StateId> states) {
   LookupPlan plan(/*rank_count=*/1, states, [](StateId /*state*/) { return StateLocation{}; });

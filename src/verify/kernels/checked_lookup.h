@@ -12,6 +12,9 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 /// Returns a plan with the distinct `states` in ascending order, and the index of each of `states` in those.
 LookupPlan list_distinct_states(std::span<const StateId> states);
 
+/// Returns the index of each of the ascending `states`. Throws CorruptDataError unless all are in `ranges`.
+Buffer<std::uint32_t> find_local_indexes(std::span<const Chunk> ranges, std::span<const StateId> states);
+
 /// Consecutive states with one owner.
 struct OwnerRange {
   Rank owner;

@@ -12,18 +12,20 @@
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE {
 
-/// Reads exactly one of `targets` for each symbol, so no padding enters the hash.
+/// kRowPadding elements after `targets` must be readable. Their coefficients are 0.
 HWY_INLINE LinearHash hash_targets(const LinearHasher& hasher, const StateId* targets) {
+#if HWY_TARGET == HWY_SCALAR
   LinearHash hash;
-  std::size_t symbol = 0;
-#if HWY_TARGET != HWY_SCALAR
+  for (std::size_t symbol = 0; symbol < hasher.get_symbol_count(); ++symbol)
+    hash = hash + hasher.hash_change(symbol, 0, targets[symbol]);
+  return hash;
+#else
   constexpr std::size_t kGroupSize = LinearHasher::WordGroup::kWordCount;
   std::array lanes{simd::Zero(kSumTag), simd::Zero(kSumTag), simd::Zero(kSumTag)};
   for (const LinearHasher::WordGroup& group : hasher.get_groups()) {
 #pragma GCC unroll 4
     for (std::size_t word = 0; word < kGroupSize; word += simd::Lanes(kWordTag)) {
-      const auto values =
-          simd::LoadU(kWordTag, reinterpret_cast<const std::uint32_t*>(targets + symbol) + word);
+      const auto values = simd::LoadU(kWordTag, reinterpret_cast<const std::uint32_t*>(targets) + word);
       const auto odd_values = row_sums::shift_odd_lanes(values);
 #pragma GCC unroll 3
       for (std::size_t sum = 0; sum < LinearHash::kSumCount; ++sum) {
@@ -33,13 +35,10 @@ HWY_INLINE LinearHash hash_targets(const LinearHasher& hasher, const StateId* ta
             simd::Add(lanes[sum], simd::Add(simd::MulEven(even, values), simd::MulEven(odd, odd_values)));
       }
     }
-    symbol += kGroupSize / kWordsPerId;
+    targets += kGroupSize / kWordsPerId;
   }
-  hash = {{row_sums::sum_lanes(lanes[0]), row_sums::sum_lanes(lanes[1]), row_sums::sum_lanes(lanes[2])}};
+  return {{row_sums::sum_lanes(lanes[0]), row_sums::sum_lanes(lanes[1]), row_sums::sum_lanes(lanes[2])}};
 #endif
-  for (; symbol < hasher.get_symbol_count(); ++symbol)
-    hash = hash + hasher.hash_change(symbol, 0, targets[symbol]);
-  return hash;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE

@@ -60,10 +60,7 @@ class LinearHasher {
            hash_word(value >> 32, coefficients_.result[lane][1]);
   }
 
-  /// Sets `hashes` to that of the label and the targets of each row of `table`.
-  void hash_rows(std::span<const StateId> table, Buffer<LinearHash>& hashes) const;
-
-  // For linear_hash-inl.h. The groups cover all but fewer than WordGroup::kWordCount words of the targets.
+  // For linear_hash-inl.h. The last group is filled with zeros.
   std::size_t get_symbol_count() const { return target_coefficients_.size() / kWordsPerId; }
   std::span<const WordGroup> get_groups() const { return groups_; }
 

@@ -7,7 +7,7 @@ namespace {
 constexpr std::size_t kBytesPerMember = 48;
 
 struct MemberCount {
-  LocalIndex index;
+  PackedId output_state;
   LocalCount count;
 };
 
@@ -29,13 +29,14 @@ Buffer<StateId> list_distant_members(const Context& context, std::span<const Chu
 }
 
 Outbox<MemberCount> count_members(const Context& context, std::span<const StateId> output_states) {
-  const LookupPlan plan(context.shard.rank_count, output_states,
-                        [&](StateId state) { return context.layout.locate_state(state); });
+  const LookupPlan plan = list_distinct_states(output_states);
   Buffer<LocalCount> counts(plan.get_requested_keys().size(), 0);
   for (const std::uint32_t request : plan.get_request_indexes()) ++counts[request];
-  return plan.make_messages([&](LocalIndex index, std::uint32_t request) {
-    return MemberCount{index, counts[request]};
-  });
+  Outbox<MemberCount> outbox(context.shard.rank_count);
+  OwnerCursor owners(context.layout);
+  for (const LocalCount* count = counts.data(); const StateId state : plan.get_requested_keys())
+    outbox[owners.find_owner(state)].push_back({state, *count++});
+  return outbox;
 }
 
 }  // namespace
@@ -47,7 +48,11 @@ Buffer<StateId> count_distant_members(const Context& context, std::span<const St
     const auto chunks = select_slice(std::span(context.shard.chunks), slice, slice_count);
     Outbox<MemberCount> outbox = count_members(context, list_distant_members(context, chunks, state_map));
     for (const Buffer<MemberCount>& message : exchange_records(context.shard.communicator, outbox).messages) {
-      for (const auto [index, count] : message) counts[index] += count;
+      Buffer<StateId> states(message.size());
+      std::ranges::transform(message, states.begin(), &MemberCount::output_state);
+      for (const MemberCount* entry = message.data();
+           const std::uint32_t index : find_local_indexes(context.layout.get_ranges(), states))
+        counts[index] += entry++->count;
     }
   }
   return counts;

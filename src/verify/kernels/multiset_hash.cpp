@@ -99,14 +99,12 @@ MultisetHasher::MultisetHasher(Communicator& communicator, std::uint32_t symbol_
   return hash;
 }
 
-void MultisetHasher::add_rows(std::span<const StateId> states, std::span<const StateId> table,
+void MultisetHasher::add_rows(std::span<const StateId> states, std::span<const LinearHash> contents,
                               MultisetHash& hash) const {
-  Buffer<LinearHash> contents;
-  linear_hasher_.hash_rows(table, contents);
-  Buffer<MultisetElement> elements(states.size());
+  MultisetBuilder builder(*this);
   for (std::size_t index = 0; index < states.size(); ++index)
-    elements[index] = {states[index], 0, contents[index]};
-  hash += hash_elements(elements);
+    builder.add_element({states[index], 0, contents[index]});
+  hash += builder.take_hash();
 }
 
 void MultisetHasher::add_pairs(std::span<const StateId> states, std::span<const StateId> values,

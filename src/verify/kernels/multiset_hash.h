@@ -53,9 +53,9 @@ class MultisetHasher {
 
   MultisetHash hash_elements(std::span<const MultisetElement> elements) const;
 
-  /// Adds the element (state, label, targets) for each row of `table`, which has a label and then the
-  /// targets.
-  void add_rows(std::span<const StateId> states, std::span<const StateId> table, MultisetHash& hash) const;
+  /// Adds the elements (`states[i]`, `contents[i]`).
+  void add_rows(std::span<const StateId> states, std::span<const LinearHash> contents,
+                MultisetHash& hash) const;
 
   /// Adds the elements (`states[i]`, `values[i]`).
   void add_pairs(std::span<const StateId> states, std::span<const StateId> values, MultisetHash& hash) const;

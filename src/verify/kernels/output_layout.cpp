@@ -3,7 +3,7 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
 OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_map)
-    : shape_{.symbol_count = shard.shape.symbol_count} {
+    : placement_(shard.placement), shape_{.symbol_count = shard.shape.symbol_count} {
   Buffer<StateId> own_ends;
   Summary summary{};  // Only the owner of the start state sets it.
   for (const Chunk& chunk : shard.chunks) {
@@ -19,29 +19,26 @@ OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_ma
   ends = std::move(delivery.messages);
   start_state_ = to_id(sum_summaries(delivery.summaries, 0));
 
-  std::vector<LocalCount> owned_counts(shard.rank_count);
   StateCount state_count = 0;
-  for (std::uint32_t chunk = 0; chunk < shard.placement.get_chunk_count(); ++chunk) {
-    const auto [rank, index] = shard.placement.locate_state(shard.placement.get_first_state(chunk));
+  chunk_ends_.resize(placement_.get_chunk_count());
+  for (std::uint32_t chunk = 0; chunk < chunk_ends_.size(); ++chunk) {
+    const auto [rank, index] = placement_.locate_state(placement_.get_first_state(chunk));
     // A greater count is as wrong as this one, which check_numbering rejects.
     const LocalCount new_count =
         saturate_to_32_bits(std::max(state_count, ends[rank][index >> shard.chunk_bits]) - state_count);
-    const LocalIndex first_index(owned_counts[rank]);
-    if (rank == shard.rank) ranges_.push_back({state_count, new_count, first_index});
-    if (new_count > 0 && (runs_.empty() || runs_.back().location.rank != rank))
-      runs_.push_back({state_count, {rank, first_index}});
-    owned_counts[rank] += new_count;
-    state_count += new_count;
+    if (rank == shard.rank) {
+      ranges_.push_back({state_count, new_count, LocalIndex(local_count_)});
+      local_count_ += new_count;
+    }
+    chunk_ends_[chunk] = state_count += new_count;
   }
   shape_.state_count = state_count;
-  local_count_ = owned_counts[shard.rank];
 
-  if (runs_.empty()) return;
-  bucket_bits_ = get_bit_width(state_count / runs_.size() / 8);
-  std::uint32_t run_count = 0;
+  bucket_bits_ = get_bit_width(state_count / chunk_ends_.size());
+  std::uint32_t chunk = 0;
   for (std::uint64_t bucket = 0; bucket <= (std::uint64_t{state_count} >> bucket_bits_) + 1; ++bucket) {
-    while (run_count < runs_.size() && runs_[run_count].first_state < bucket << bucket_bits_) ++run_count;
-    bucket_runs_.push_back(run_count);
+    while (chunk + 1 < chunk_ends_.size() && chunk_ends_[chunk] <= bucket << bucket_bits_) ++chunk;
+    bucket_chunks_.push_back(chunk);
   }
 }
 

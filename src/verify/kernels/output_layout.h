@@ -21,39 +21,39 @@ class OutputLayout {
   /// For each of Shard::chunks, its possibly empty range of output states.
   const std::vector<Chunk>& get_ranges() const { return ranges_; }
 
-  // Both require that `output_state` is below the `state_count` of get_shape().
-
-  StateLocation locate_state(StateNumber output_state) const {
-    const Run& run = *find_run(output_state);
-    return {run.location.rank, LocalIndex(run.location.index + (output_state - run.first_state))};
-  }
-
+  /// Requires that `output_state` is below the `state_count` of get_shape().
   OwnerRange find_owner(StateNumber output_state) const {
-    const Run* run = find_run(output_state);
-    return {run->location.rank, run + 1 == runs_.end() ? shape_.state_count : run[1].first_state};
+    const std::uint32_t* bucket = &bucket_chunks_[output_state >> bucket_bits_];
+    const StateId* end = std::upper_bound(&chunk_ends_[bucket[0]], &chunk_ends_[bucket[1]], output_state);
+    return {placement_.locate_state(placement_.get_first_state(end - chunk_ends_.data())).rank, *end};
   }
 
  private:
-  /// Consecutive states with one owner.
-  struct Run {
-    StateId first_state = 0;
-    StateLocation location;  ///< Of `first_state`.
-  };
-
-  const Run* find_run(StateNumber output_state) const {
-    const std::uint32_t* bucket = &bucket_runs_[output_state >> bucket_bits_];
-    return std::ranges::upper_bound(runs_.data() + bucket[0], runs_.data() + bucket[1], output_state, {},
-                                    &Run::first_state) -
-           1;
-  }
-
+  const Placement& placement_;
   Shape shape_;
   StateId start_state_ = 0;
   LocalCount local_count_ = 0;
   std::vector<Chunk> ranges_;
-  Buffer<Run> runs_;  ///< Ascending.
+  Buffer<StateId> chunk_ends_;  ///< For each chunk of the job, the end of its output states.
   unsigned bucket_bits_ = 0;
-  Buffer<std::uint32_t> bucket_runs_;  ///< Element b counts the runs that start below `b << bucket_bits_`.
+  /// Element b is the chunk of the output state `b << bucket_bits_`, or the last chunk. There are fewer than
+  /// chunks.
+  Buffer<std::uint32_t> bucket_chunks_;
+};
+
+/// Finds the owners of output states that do not descend.
+class OwnerCursor {
+ public:
+  explicit OwnerCursor(const OutputLayout& layout) : layout_(layout) {}
+
+  Rank find_owner(StateNumber output_state) {
+    if (output_state >= range_.end_state) range_ = layout_.find_owner(output_state);
+    return range_.owner;
+  }
+
+ private:
+  const OutputLayout& layout_;
+  OwnerRange range_{};
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -24,7 +24,7 @@ OutputPieces locate_output_pieces(const Context& context) {
   if (!quotient.rules.empty()) datasets.push_back(&quotient.records);
   // The last owner rejects a piece beyond the last state.
   auto found = distribute_pieces(context.shard, datasets, [&](std::size_t /*dataset*/, StateNumber state) {
-    return layout.locate_state(std::min(state, layout.get_shape().state_count - 1)).rank;
+    return layout.find_owner(std::min(state, layout.get_shape().state_count - 1)).owner;
   });
   for (const std::vector<PieceLocation>& pieces : found) require_output_coverage(layout, pieces);
   found.resize(3);

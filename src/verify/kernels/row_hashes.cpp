@@ -1,7 +1,5 @@
 #include "verify/kernels/row_hashes.h"
 
-#include "rows/row_digest.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "verify/kernels/row_hashes.cpp"
 #include <hwy/foreach_target.h>
@@ -75,7 +73,7 @@ class RowSummer {
 };
 
 template <bool kHasChecksum>
-HWY_INLINE std::uint64_t sum_rows(const RowWalk& walk, StateId first_state, const StateId* patch_states,
+HWY_INLINE std::uint64_t sum_rows(const RowWalk& walk, const StateId* states, const StateId* patch_states,
                                   const LinearHasher& hasher, LinearHash* hashes) {
   RowSummer<HashTerms> hash_summer(walk, patch_states, {hasher});
   RowSummer<ChecksumTerms> checksum_summer(walk, walk.get_rows().patch_targets.data(), {});
@@ -84,7 +82,7 @@ HWY_INLINE std::uint64_t sum_rows(const RowWalk& walk, StateId first_state, cons
     __builtin_prefetch(&hashes[(&step)[RowWalk::kPrefetchStepCount].row], /*rw=*/1);
     hashes[step.row] = hasher.hash_label(step.label) + hash_summer.sum_next_row(step);
     if constexpr (kHasChecksum) {
-      checksum += get_checksum_factor(first_state + step.row) *
+      checksum += get_checksum_factor(states[step.row]) *
                   (hash_label(step.label) + checksum_summer.sum_next_row(step));
     }
   }
@@ -93,13 +91,13 @@ HWY_INLINE std::uint64_t sum_rows(const RowWalk& walk, StateId first_state, cons
 
 HWY_FLATTEN void sum_hashes(const RowWalk& walk, const StateId* patch_states, const LinearHasher& hasher,
                             LinearHash* hashes) {
-  sum_rows</*kHasChecksum=*/false>(walk, 0, patch_states, hasher, hashes);
+  sum_rows</*kHasChecksum=*/false>(walk, nullptr, patch_states, hasher, hashes);
 }
 
-HWY_FLATTEN std::uint64_t sum_hashes_and_checksum(const RowWalk& walk, StateId first_state,
+HWY_FLATTEN std::uint64_t sum_hashes_and_checksum(const RowWalk& walk, const StateId* states,
                                                   const StateId* patch_states, const LinearHasher& hasher,
                                                   LinearHash* hashes) {
-  return sum_rows</*kHasChecksum=*/true>(walk, first_state, patch_states, hasher, hashes);
+  return sum_rows</*kHasChecksum=*/true>(walk, states, patch_states, hasher, hashes);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
@@ -116,11 +114,24 @@ void hash_rows(const RowWalk& walk, std::span<const StateId> patch_states, const
   HWY_DYNAMIC_DISPATCH(sum_hashes)(walk, patch_states.data(), hasher, hashes.data());
 }
 
-std::uint64_t hash_and_checksum_rows(const RowWalk& walk, StateId first_state,
+std::uint64_t hash_and_checksum_rows(const RowWalk& walk, std::span<const StateId> states,
                                      std::span<const StateId> patch_states, const LinearHasher& hasher,
                                      std::span<LinearHash> hashes) {
-  return HWY_DYNAMIC_DISPATCH(sum_hashes_and_checksum)(walk, first_state, patch_states.data(), hasher,
+  return HWY_DYNAMIC_DISPATCH(sum_hashes_and_checksum)(walk, states.data(), patch_states.data(), hasher,
                                                        hashes.data());
+}
+
+std::uint64_t digest_piece(const RowWalk& walk, const Shape& shape, std::span<const StateId> states,
+                           DigestFormula formula) {
+  Buffer<StateId> window_states;
+  std::uint64_t digest = 0;
+  walk.visit_states(walk.get_rows().patch_targets, [&](const RowWindow<StateId>& window) {
+    window_states.resize(window.steps.size());
+    std::ranges::transform(window.steps, window_states.begin(),
+                           [&](const WalkStep& step) { return states[step.row]; });
+    digest += digest_table(shape, window_states, window.table, formula);
+  });
+  return digest;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

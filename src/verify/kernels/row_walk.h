@@ -54,12 +54,4 @@ class RowWalk {
   Buffer<WalkStep> steps_;
 };
 
-/// Sets `states` to `first_state` plus each row offset of `window`.
-inline void list_window_states(const RowWindow<StateId>& window, StateId first_state,
-                               Buffer<StateId>& states) {
-  states.resize(window.steps.size());
-  for (std::size_t index = 0; index < states.size(); ++index)
-    states[index] = first_state + window.steps[index].row;
-}
-
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -63,7 +63,7 @@ std::shared_ptr<const AncestorForest> build_shared_forest(const Context& context
                               offset + (origin->first_record - first_record)};
     }
     if (origin->first_record != first_record)
-      forest->set_records(offset, certificate.select_records(first_record));
+      forest->set_records(offset, RecordCursor(certificate).read_records(first_record, origin->first_record));
   }
   certificate = {};
 

@@ -91,9 +91,7 @@ Buffer<SplitCount> send_to_holders(const Context& context, const HotParents& hot
   Outbox<SplitCount> direct(shard.rank_count);
   Outbox<SplitCount> indirect(shard.rank_count);
   for (Buffer<SplitCount>& message : direct) message.reserve(counts.size() / shard.rank_count * 9 / 8);
-  const auto send_directly = [&](SplitCount split) {
-    direct[context.layout.locate_state(split.parent).rank].push_back(split);
-  };
+  OwnerCursor owners(context.layout);
   StateId previous_parent = kNoState;
   std::size_t split_count = 0;
   for (const SplitCount& split : std::exchange(counts, {})) {
@@ -103,12 +101,12 @@ Buffer<SplitCount> send_to_holders(const Context& context, const HotParents& hot
     } else if (split_count > kMaxDirectSplitCount) {
       indirect[mix_bits(fold_pair(split.parent, split.round)) % shard.rank_count].push_back(split);
     } else {
-      send_directly(split);
+      direct[owners.find_owner(split.parent)].push_back(split);
     }
   }
-  std::ranges::for_each(
-      combine_counts(concatenate_messages(exchange_records(shard.communicator, indirect).messages)),
-      send_directly);
+  for (const SplitCount& split :
+       combine_counts(concatenate_messages(exchange_records(shard.communicator, indirect).messages)))
+    direct[context.layout.find_owner(split.parent).owner].push_back(split);
   return combine_counts(concatenate_messages(exchange_records(shard.communicator, direct).messages));
 }
 
@@ -143,12 +141,16 @@ Splits::Splits(const Context& context, std::span<const LocalCertificate::Origin>
     return count_local_children(select_slice(origins, slice, slice_count));
   };
   HotParents hot_parents(context);
-  for (std::size_t slice = 0; slice < slice_count; ++slice) {
-    for (const SplitCount& split : count_slice(slice)) hot_parents.count_split(split.parent);
+  Buffer<SplitCount> first_counts;
+  for (std::size_t slice = slice_count; slice-- > 0;) {
+    first_counts = count_slice(slice);
+    for (const SplitCount& split : first_counts) hot_parents.count_split(split.parent);
   }
   hot_parents.find_hot_groups();
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
-    Buffer<SplitCount> counts = send_to_holders(context, hot_parents, combine_counts(count_slice(slice)));
+    Buffer<SplitCount> counts =
+        send_to_holders(context, hot_parents,
+                        combine_counts(slice == 0 ? std::exchange(first_counts, {}) : count_slice(slice)));
     if (hot_parents.has_hot_group()) {
       SplitCount* detached =
           std::stable_partition(counts.begin(), counts.end(),
@@ -168,7 +170,7 @@ void Splits::list_detached_parts(const Context& context, const OutputPieces& pie
   Outbox<StateId> parents(shard.rank_count);
   for (StateId previous = kNoState; const SplitCount& split : detached_splits_) {
     if (std::exchange(previous, split.parent) != split.parent)
-      parents[context.layout.locate_state(split.parent).rank].push_back(split.parent);
+      parents[context.layout.find_owner(split.parent).owner].push_back(split.parent);
   }
   const std::vector<Chunk>& ranges = context.layout.get_ranges();
   const auto get_end_state = [](const Chunk& range) { return range.first_state + range.state_count; };
