@@ -1,6 +1,7 @@
 // The test oracle: Moore's algorithm with exact signatures, and nothing in common with the engine.
 #pragma once
 
+#include <bit>
 #include <map>
 #include <vector>
 
@@ -27,6 +28,46 @@ inline std::vector<bool> find_reachable_with_queue(const Automaton& input) {
   return is_reachable;
 }
 
+/// Finds states with equal signatures, which consist of a label and the blocks of the targets.
+class SignatureTable {
+ public:
+  /// `blocks` must stay unchanged.
+  SignatureTable(const DenseRows& rows, const std::vector<StateId>& blocks)
+      : rows_(rows), blocks_(blocks), slots_(std::bit_ceil(2 * blocks.size()), {0, kNoState}) {}
+
+  /// Returns the first inserted state that has the signature of `state` and passes `is_equal`, or else
+  /// inserts and returns `state`. `hash` is equal for all states that pass.
+  StateId insert_state(StateId state, std::uint64_t hash, auto is_equal) {
+    const auto get_block = [&](StateId target) { return blocks_[target]; };
+    hash = hash * 31 + rows_.labels[state];
+    for (const StateId target : rows_.get_row(state)) hash = hash * 0x9E3779B1 + get_block(target);
+    for (std::size_t slot = mix_bits(hash);; ++slot) {
+      auto& [other_hash, other] = slots_[slot % slots_.size()];
+      if (other == kNoState) {
+        other_hash = hash;
+        return other = state;
+      }
+      if (other_hash == hash && rows_.labels[other] == rows_.labels[state] && is_equal(other) &&
+          std::ranges::equal(rows_.get_row(other), rows_.get_row(state), {}, get_block, get_block))
+        return other;
+    }
+  }
+
+ private:
+  const DenseRows& rows_;
+  const std::vector<StateId>& blocks_;
+  std::vector<std::pair<std::uint64_t, StateId>> slots_;
+};
+
+/// Returns the number of states in each block. Ignores kNoState.
+inline std::vector<StateCount> count_members(const std::vector<StateId>& blocks) {
+  std::vector<StateCount> sizes(blocks.size());
+  for (const StateId block : blocks) {
+    if (block != kNoState) ++sizes[block];
+  }
+  return sizes;
+}
+
 inline MooreResult minimize_with_moore(const Automaton& input) {
   const std::vector<bool> is_reachable = find_reachable_with_queue(input);
   MooreResult result;
@@ -34,16 +75,17 @@ inline MooreResult minimize_with_moore(const Automaton& input) {
   std::vector<StateId> representatives;
   for (std::uint32_t round = 0;; ++round) {
     const std::size_t old_block_count = representatives.size();
-    std::map<std::vector<StateId>, StateId> numbers;
+    SignatureTable signatures(input.rows, blocks);
+    const std::vector<StateCount> sizes = count_members(blocks);
     std::vector<StateId> new_blocks(blocks.size(), kNoState);
     representatives.clear();
     for (StateId state = 0; state < blocks.size(); ++state) {
       if (!is_reachable[state]) continue;
-      std::vector<StateId> signature{input.rows.labels[state]};
-      for (const StateId target : input.rows.get_row(state)) signature.push_back(blocks[target]);
-      const auto [entry, is_new] = numbers.emplace(std::move(signature), representatives.size());
-      if (is_new) representatives.push_back(state);
-      new_blocks[state] = entry->second;
+      // A state that is alone in its block stays alone.
+      const StateId first =
+          sizes[blocks[state]] == 1 ? state : signatures.insert_state(state, 0, [](StateId) { return true; });
+      new_blocks[state] = first == state ? representatives.size() : new_blocks[first];
+      if (first == state) representatives.push_back(state);
     }
     blocks = new_blocks;
     if (representatives.size() == old_block_count) break;

@@ -12,6 +12,8 @@ namespace {
 
 class MutationTest : public testing::Test {
  protected:
+  explicit MutationTest(std::uint32_t shard = 0) : random_(GTEST_FLAG_GET(random_seed) + (shard << 20)) {}
+
   std::uint32_t draw_below(std::size_t limit) { return random_() % limit; }
 
   Automaton generate_input(std::uint32_t max_state_count) {
@@ -115,14 +117,23 @@ class MutationTest : public testing::Test {
   }
 
  private:
-  std::mt19937 random_{static_cast<std::uint32_t>(GTEST_FLAG_GET(random_seed))};
+  std::mt19937 random_;
 };
 
-TEST_F(MutationTest, AgreesWithNaiveCheckerOnPiecesOfFewRows) { compare_verdicts(100, 40, 25); }
-TEST_F(MutationTest, AgreesWithNaiveCheckerOnPiecesOfManyRows) { compare_verdicts(3000, 8, 25); }
+/// Each shard draws its own cases, and CTest runs the shards in parallel.
+class ShardedMutationTest : public MutationTest, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  ShardedMutationTest() : MutationTest(GetParam()) {}
+};
 
-TEST_F(MutationTest, AgreesWithNaiveCheckerOnArbitraryPatches) {
-  compare_verdicts([&] { return generate_proof(3000); }, 8, 25, /*draws_patches=*/true);
+constexpr std::uint32_t kShardCount = 8;
+INSTANTIATE_TEST_SUITE_P(Mutations, ShardedMutationTest, testing::Range(0U, kShardCount));
+
+TEST_P(ShardedMutationTest, AgreesWithNaiveCheckerOnPiecesOfFewRows) { compare_verdicts(100, 5, 25); }
+TEST_P(ShardedMutationTest, AgreesWithNaiveCheckerOnPiecesOfManyRows) { compare_verdicts(3000, 1, 25); }
+
+TEST_P(ShardedMutationTest, AgreesWithNaiveCheckerOnArbitraryPatches) {
+  compare_verdicts([&] { return generate_proof(3000); }, 1, 25, /*draws_patches=*/true);
 }
 
 TEST_F(MutationTest, AgreesWithNaiveCheckerOnLateRules) {
@@ -137,11 +148,13 @@ TEST_F(MutationTest, AgreesWithNaiveCheckerOnLateRules) {
 }
 
 #ifdef NDEBUG
-// Reaches the largest pieces. Takes two minutes, and sanitizer builds are ten times slower.
-TEST_F(MutationTest, AgreesWithNaiveCheckerOnLargeInputs) {
-  if (kIdWidth == IdWidth::k64) return compare_verdicts(50'000, 1, 30);
-  compare_verdicts(50'000, 4, 50);
-  compare_verdicts(600'000, 1, 30);
+// Sanitizer builds are ten times slower.
+TEST_P(ShardedMutationTest, AgreesWithNaiveCheckerOnLargeInputs) {
+  compare_verdicts(50'000, 1, kIdWidth == IdWidth::k64 ? 4 : 25);
+}
+
+TEST_P(ShardedMutationTest, AgreesWithNaiveCheckerOnTheLargestPieces) {
+  if (kIdWidth == IdWidth::k32) compare_verdicts(600'000, 1, 4);
 }
 #endif
 

@@ -2,11 +2,18 @@
 
 #include <map>
 #include <set>
+#include <unordered_set>
 
 namespace dfamin {
 namespace {
 
 using Signature = std::vector<std::uint64_t>;
+
+struct SignatureHash {
+  std::size_t operator()(const Signature& signature) const {
+    return std::hash<std::string_view>()(view_as_text(std::as_bytes(std::span(signature))));
+  }
+};
 
 constexpr std::uint32_t kRoundLimit = UINT32_MAX - 1;
 
@@ -105,7 +112,7 @@ class MinimalityChecker {
   explicit MinimalityChecker(const Proof& proof) : proof_(proof) {}
 
   ViolationCounts count_violations() {
-    std::map<std::pair<StateId, std::int64_t>, std::set<Signature>> splits;
+    std::map<std::pair<StateId, std::int64_t>, std::unordered_set<Signature, SignatureHash>> splits;
     std::vector<std::int64_t> last_rounds(proof_.lineage.size(), -1);
     for (StateId state = 0; state < proof_.lineage.size(); ++state) {
       const StateId parent = proof_.lineage[state].parent;
@@ -115,9 +122,11 @@ class MinimalityChecker {
         last_rounds[open_state] = std::max(last_rounds[open_state], round);
       record_violation(kEqualLabels,
                        round > 0 && proof_.output.rows.labels[state] != proof_.output.rows.labels[parent]);
-      record_violation(kEqualTargets, list_blocks(state, round - 2) != list_blocks(parent, round - 2));
+      // Before round 0, every target is in the root block.
+      record_violation(kEqualTargets,
+                       round > 1 && list_blocks(state, round - 2) != list_blocks(parent, round - 2));
       record_violation(kEqualResults, compute_result(state, round - 1) != compute_result(parent, round - 1));
-      std::set<Signature>& signatures = splits[{parent, round}];
+      auto& signatures = splits[{parent, round}];
       if (signatures.empty()) signatures.insert(compute_signature(parent, round));
       record_violation(kDistinctSignatures, !signatures.insert(compute_signature(state, round)).second);
     }
@@ -141,6 +150,7 @@ class MinimalityChecker {
 
   Signature list_blocks(StateId state, std::int64_t round) const {
     Signature blocks;
+    blocks.reserve(proof_.output.shape.symbol_count + 2);
     for (const StateId target : proof_.output.rows.get_row(state))
       blocks.push_back(find_block(target, round));
     return blocks;
@@ -155,9 +165,14 @@ class MinimalityChecker {
     return std::nullopt;
   }
 
-  std::uint64_t get_distance(StateId state, std::uint32_t round) const {
-    return std::max(find_record(state, round, RecordKind::kSource).value_or(0),
-                    find_record(state, round, RecordKind::kValue).value_or(0));
+  /// Returns the distance of each state in `round`, which has a rule.
+  const std::vector<std::uint64_t>& get_distances(std::uint32_t round) {
+    std::vector<std::uint64_t>& distances = distances_[round];
+    for (StateId state = distances.size(); state < proof_.lineage.size(); ++state) {
+      distances.push_back(std::max(find_record(state, round, RecordKind::kSource).value_or(0),
+                                   find_record(state, round, RecordKind::kValue).value_or(0)));
+    }
+    return distances;
   }
 
   Signature compute_result(StateId state, std::int64_t round) {
@@ -173,8 +188,9 @@ class MinimalityChecker {
     if (rule->rule == JumpRule::kPathHash) return result;
     std::uint64_t distance = find_record(state, rule->round, RecordKind::kSource).value_or(0);
     const std::uint64_t floor = find_record(state, rule->round, RecordKind::kFloor).value_or(0);
+    const std::vector<std::uint64_t>& distances = get_distances(rule->round);
     for (const StateId target : targets) {
-      const std::uint64_t value = get_distance(target, rule->round);
+      const std::uint64_t value = distances[target];
       if (value / kDistanceLengthUnit > floor) distance = std::max(distance, value - kDistanceLengthUnit);
     }
     return {distance};
@@ -190,7 +206,7 @@ class MinimalityChecker {
   void check_equation(StateId state, const RoundRule& rule) {
     const Signature result = compute_result(state, rule.round);
     if (rule.rule == JumpRule::kDistance) {
-      const std::uint64_t distance = get_distance(state, rule.round);
+      const std::uint64_t distance = get_distances(rule.round)[state];
       record_violation(kDistanceEquation,
                        distance != result[0] && std::max(distance, result[0]) >= kDistanceLengthUnit);
     }
@@ -205,6 +221,7 @@ class MinimalityChecker {
 
   const Proof& proof_;
   ViolationCounts counts_{};
+  std::map<std::uint32_t, std::vector<std::uint64_t>> distances_;  ///< By round.
 };
 
 }  // namespace

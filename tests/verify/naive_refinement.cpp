@@ -1,11 +1,12 @@
 #include "tests/verify/naive_refinement.h"
 
-#include <map>
+#include <numeric>
+
+#include "tests/support/moore.h"
 
 namespace dfamin {
 namespace {
 
-using Signature = std::vector<std::uint64_t>;
 /// By state, then by lane.
 using Values = std::vector<std::vector<std::uint64_t>>;
 
@@ -56,8 +57,7 @@ class Refinement {
   }
 
   void draw_parameters(const RoundRule& rule) {
-    std::vector<StateCount> sizes(blocks_.size());
-    for (const StateId block : blocks_) ++sizes[block];
+    const std::vector<StateCount> sizes = count_members(blocks_);
     parameters_.assign(blocks_.size(), {});
     for (StateId block = 0; block < blocks_.size(); ++block) {
       if (sizes[block] == 0) continue;
@@ -146,19 +146,26 @@ class Refinement {
 
   /// Names each block by one of its states, which therefore keeps the block in every split. Returns whether
   /// any block was split.
-  bool split_blocks(std::uint32_t round, Values signatures) {
-    for (StateId state = 0; state < blocks_.size(); ++state) {
-      signatures[state].push_back(output_.rows.labels[state]);
-      for (const StateId target : output_.rows.get_row(state)) signatures[state].push_back(blocks_[target]);
+  bool split_blocks(std::uint32_t round, const Values& values) {
+    const std::vector<StateId> old_blocks = blocks_;
+    const std::vector<StateCount> sizes = count_members(old_blocks);
+    SignatureTable signatures(output_.rows, old_blocks);
+    const auto insert_state = [&](StateId state) {
+      const std::uint64_t hash =
+          mix_bits(std::reduce(values[state].begin(), values[state].end())) + old_blocks[state];
+      return signatures.insert_state(state, hash, [&](StateId other) {
+        return old_blocks[other] == old_blocks[state] && values[other] == values[state];
+      });
+    };
+    for (StateId block = 0; block < blocks_.size(); ++block) {
+      if (sizes[block] > 1) insert_state(block);
     }
-    std::map<std::pair<StateId, Signature>, StateId> children;
     for (StateId state = 0; state < blocks_.size(); ++state) {
-      const StateId parent = blocks_[state];
-      if (signatures[state] == signatures[parent]) continue;
-      blocks_[state] = children.try_emplace({parent, signatures[state]}, state).first->second;
-      proof_.lineage[blocks_[state]] = {parent, round};
+      const StateId parent = old_blocks[state];
+      if (state != parent) blocks_[state] = insert_state(state);
+      if (blocks_[state] != parent) proof_.lineage[blocks_[state]] = {parent, round};
     }
-    return !children.empty();
+    return blocks_ != old_blocks;
   }
 
   /// Omits some of the values that no equation needs.
