@@ -9,8 +9,15 @@ namespace dfamin {
 namespace {
 
 constexpr std::uint16_t kGzipMagic = 0x8B1F;
+constexpr std::size_t kMinEvictedBytes = 4 << 20;
 
 }  // namespace
+
+StreamSlice::StreamSlice(const InputReader& file, std::uint64_t offset, std::size_t size)
+    : file_(&file),
+      offset_(offset),
+      size_(size),
+      should_evict_(size >= kMinEvictedBytes && !file.is_cached(offset + size - 1)) {}
 
 const std::byte* StreamSlice::read_bytes(std::size_t offset, std::size_t size, Bytes& scratch) const {
   assert(offset + size <= size_);
@@ -19,6 +26,7 @@ const std::byte* StreamSlice::read_bytes(std::size_t offset, std::size_t size, B
   if (file_->read_at(offset_ + offset, scratch) != size) {
     throw InvalidInputError(fmt::format("{}: file shrank while it was read", file_->get_path()));
   }
+  if (should_evict_ && offset + size == size_) file_->evict_range(offset_, size_);
   return scratch.data();
 }
 

@@ -15,8 +15,9 @@ namespace dfamin {
 /// on access, so that slices are read in parallel and into the cache of the thread that processes them.
 class StreamSlice {
  public:
-  StreamSlice(const InputReader& file, std::uint64_t offset, std::size_t size)
-      : file_(&file), offset_(offset), size_(size) {}
+  /// A large slice that is not in the page cache leaves it after its last byte is read. The kernel then
+  /// reuses the same few pages, whose first touch costs more than the copy.
+  StreamSlice(const InputReader& file, std::uint64_t offset, std::size_t size);
   explicit StreamSlice(Bytes content) : size_(content.size()), content_(std::move(content)) {}
 
   std::size_t get_size() const { return size_; }
@@ -33,6 +34,7 @@ class StreamSlice {
   const InputReader* file_ = nullptr;
   std::uint64_t offset_ = 0;
   std::size_t size_;
+  bool should_evict_ = false;
   Bytes content_;
 };
 

@@ -1,7 +1,9 @@
 #include "base/input_file.h"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/errors.h"
 #include "base/input_reader.h"
@@ -71,6 +73,24 @@ std::size_t InputReader::read_at(std::uint64_t offset, std::span<std::byte> byte
   const std::size_t size = file_->read_at(offset, bytes);
   require_version(input_, get_version(*file_));
   return size;
+}
+
+bool InputReader::is_cached(std::uint64_t offset) const {
+  if (!file_) return true;
+  const auto page_size = static_cast<std::uint64_t>(sysconf(_SC_PAGESIZE));
+  void* page = mmap(nullptr, 1, PROT_READ, MAP_SHARED, file_->get_descriptor(),
+                    static_cast<off_t>(offset - offset % page_size));
+  if (page == MAP_FAILED) return true;
+  unsigned char residency = 0;
+  const bool is_known = mincore(page, 1, &residency) == 0;
+  munmap(page, 1);
+  return !is_known || residency % 2 == 1;
+}
+
+void InputReader::evict_range(std::uint64_t offset, std::size_t size) const {
+  if (file_)
+    posix_fadvise(file_->get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                  POSIX_FADV_DONTNEED);
 }
 
 }  // namespace dfamin

@@ -21,6 +21,11 @@ class InputReader {
   /// As File::read_at. It never returns a byte of another version.
   std::size_t read_at(std::uint64_t offset, std::span<std::byte> bytes) const;
 
+  /// Whether the page cache has the byte at `offset`. True if that is unknown.
+  bool is_cached(std::uint64_t offset) const;
+  /// Asks the kernel to remove a range from the page cache.
+  void evict_range(std::uint64_t offset, std::size_t size) const;
+
  private:
   InputFile input_;
   std::optional<File> file_;  ///< Empty for standard input.
