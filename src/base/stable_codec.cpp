@@ -9,8 +9,8 @@
 
 #include <array>
 #include <bit>
-#include <limits>
 
+#include "base/value_extent.h"
 #include "base/varint.h"
 
 namespace dfamin {
@@ -75,16 +75,7 @@ void shuffle_bytes(const void* input, const std::array<std::uint8_t, 16>& indexe
 }
 
 Packing choose_packing(std::span<const Word> values) {
-  std::int32_t minimum = std::numeric_limits<std::int32_t>::max();
-  std::int32_t maximum = std::numeric_limits<std::int32_t>::min();
-  unsigned coded_size = sizeof(Word) * values.size();
-  for (const Word value : values) {
-    minimum = std::min(minimum, static_cast<std::int32_t>(value));
-    maximum = std::max(maximum, static_cast<std::int32_t>(value));
-    const Word zigzag = encode_zigzag(value);
-    const Word is_short_mask = -Word{zigzag >> 16 == 0};
-    coded_size += -Word{zigzag == 0} + -Word{zigzag >> 8 == 0} + is_short_mask + is_short_mask;
-  }
+  const auto [minimum, maximum, coded_size] = measure_values(values);
   const unsigned width = std::bit_width(static_cast<Word>(maximum) - static_cast<Word>(minimum));
   const Packing bits{width, static_cast<Word>(minimum),
                      get_zigzag_size(minimum) + (values.size() * width + 7) / 8};

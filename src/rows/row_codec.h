@@ -9,7 +9,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// With `compress`, minimizes bytes, for disks and networks. Without, minimizes time, for memory.
 Bytes encode_rows(const PackedRows& packed, bool compress);
-/// With `has_scattered_targets`, targets are predicted only from a cache of recent ones, which is faster.
+/// With `has_scattered_targets`, it tries no other coding than that of scattered_targets.h.
 void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer,
                  bool has_scattered_targets = false);
 

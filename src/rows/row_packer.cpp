@@ -23,6 +23,7 @@ namespace {
 
 constexpr std::uint32_t kBandCount = 16;
 constexpr unsigned kMaxBandSlotBits = 17;
+constexpr unsigned kTargetSlotBits = 12;
 /// The rows by which the second and the third stage follow the first, and by which a prefetch precedes it.
 constexpr std::uint32_t kChoiceLag = 2;
 constexpr std::uint32_t kPatchLag = 6;
@@ -224,6 +225,21 @@ class RowPacker {
     packed_.patch_offsets[row + 1] = narrow_cast(first_patch + count);
   }
 
+  /// Writes a patch for each symbol of `mask`, and so needs no search for equal targets. Returns false if two
+  /// of them may be equal.
+  HWY_INLINE bool write_single_patches(std::uint32_t row, const StateId* targets, std::uint32_t first_symbol,
+                                       SymbolMask mask, StateId* patch_targets,
+                                       std::uint16_t* patch_symbols) {
+    for (; mask != 0; mask &= mask - 1) {
+      const unsigned symbol = std::countr_zero(mask);
+      const StateId target = *patch_targets++ = targets[symbol];
+      *patch_symbols++ = first_symbol + symbol;
+      if (std::exchange(target_rows_[hash_to_slot(get_low_bits(target), kTargetSlotBits)], row) == row)
+        return false;
+    }
+    return true;
+  }
+
   /// Returns their count. Drops a reference that has no transition in common with `row`.
   HWY_INLINE std::uint32_t write_patches(std::uint32_t row, StateId* patch_targets,
                                          std::uint16_t* patch_symbols) {
@@ -235,6 +251,12 @@ class RowPacker {
       SymbolMask mask = reference == row ? get_full_mask(count)
                                          : find_differences(targets, get_row(reference) + first, count);
       uses_reference |= mask != get_full_mask(count);
+      if (!has_recent_set_ && write_single_patches(row, targets, first, mask, patch_targets + patch_count,
+                                                   patch_symbols + patch_count)) {
+        patch_count += std::popcount(mask);
+        return;
+      }
+      has_recent_set_ = false;
       for (; mask != 0; ++patch_count) {
         const unsigned symbol = std::countr_zero(mask);
         const SymbolMask equal =
@@ -245,6 +267,7 @@ class RowPacker {
         } else {
           patch_symbols[patch_count] = sets_.add_set({equal, first});
           mask ^= equal;
+          has_recent_set_ = true;
         }
       }
     });
@@ -260,6 +283,9 @@ class RowPacker {
   PackedRows& packed_;
   decltype(hwy::AllocateAligned<Fingerprints>(0)) fingerprints_;
   Buffer<std::uint16_t> band_rows_;  ///< A direct-mapped cache, by the hash of a band.
+  std::array<std::uint16_t, 1 << kTargetSlotBits> target_rows_{};  ///< By the hash of a patch target.
+  bool has_recent_set_ =
+      false;  ///< The last patches had a symbol set, so the next ones probably have one too.
   std::uint32_t literal_run_ = 0;
   std::array<Search, std::bit_ceil(kPatchLag + 1)> searches_;
   SymbolSetTable sets_;

@@ -2,6 +2,7 @@
 
 #include "base/record_codec.h"
 #include "rows/byte_streams.h"
+#include "rows/cached_targets.h"
 #include "rows/legacy_streams.h"
 #include "rows/scattered_targets.h"
 #include "rows/sequential_targets.h"
@@ -10,12 +11,14 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::size_t kMaxSymbolSetCount = 1 << 16;
-/// Rows with more patches than this on average have too little structure for TargetCoding::kSequential.
-constexpr std::size_t kMaxSequentialPatchCount = 24;
-/// Bit packing is tried only if TargetCoding::kSequential takes more bits than this for a target.
+/// Rows with more patches than this on average seldom have the structure of TargetCoding::kSequential.
+constexpr std::size_t kMaxSequentialPatchCount = 6;
+/// The other codings are tried only if TargetCoding::kSequential takes more bits than this for a target.
 constexpr std::size_t kMaxGoodTargetBits = 12;
+/// A coding is chosen by its size on this many targets.
+constexpr std::size_t kTrialTargetCount = 16 << 10;
 
-enum class TargetCoding : std::uint8_t { kLegacy, kBitPacked, kScattered, kSequential };
+enum class TargetCoding : std::uint8_t { kLegacy, kBitPacked, kCached, kSequential, kScattered };
 
 Buffer<std::uint16_t> decompress_numbers(ByteReader& reader, PieceForm form, std::size_t max_count) {
   if (form == PieceForm::kVarints) return decompress_legacy_numbers(reader, max_count);
@@ -31,25 +34,82 @@ void subtract_from_indexes(std::span<std::uint16_t> values) {
 }
 
 // Symbol sets are numbered in order of their first use. The code `symbol_count` stands for the next unused
-// one, and the sets before that have codes that are greater by 1. New sets are unpredictable, so neither loop
-// has a branch.
+// one, and the sets before that have codes that are greater by 1. New sets are unpredictable, so no inner
+// loop has a branch. A block without a new set has no dependency between its codes, and the compiler
+// vectorizes it.
+constexpr std::size_t kCodeBlockSize = 128;
+
+bool contains_code(std::span<const std::uint16_t> codes, std::uint16_t code) {
+  std::uint16_t count = 0;
+  for (const std::uint16_t other : codes) count += static_cast<std::uint16_t>(other == code);
+  return count != 0;
+}
+
+/// Adds `step` to each of `codes` that is one of the `count` values from `first` on.
+void shift_codes(std::span<std::uint16_t> codes, std::uint16_t first, std::uint16_t count,
+                 std::uint16_t step) {
+  for (std::uint16_t& code : codes) code += static_cast<std::uint16_t>(code - first) < count ? step : 0;
+}
+
 void encode_new_sets(std::span<std::uint16_t> symbols, std::uint32_t symbol_count) {
   std::uint32_t used_count = 0;
-  for (std::uint16_t& symbol : symbols) {
-    const std::uint32_t set = symbol - symbol_count;
-    const auto is_new = static_cast<std::uint32_t>(set == used_count);
-    symbol += static_cast<std::uint32_t>(set < used_count) - (set & -is_new);
-    used_count += is_new;
+  for (std::size_t first = 0; first < symbols.size(); first += kCodeBlockSize) {
+    const auto block = symbols.subspan(first, std::min(kCodeBlockSize, symbols.size() - first));
+    if (symbol_count + used_count < UINT16_MAX && !contains_code(block, symbol_count + used_count)) {
+      shift_codes(block, symbol_count, used_count, 1);
+      continue;
+    }
+    for (std::uint16_t& symbol : block) {
+      const std::uint32_t set = symbol - symbol_count;
+      const auto is_new = static_cast<std::uint32_t>(set == used_count);
+      symbol += static_cast<std::uint32_t>(set < used_count) - (set & -is_new);
+      used_count += is_new;
+    }
   }
 }
 
 void decode_new_sets(std::span<std::uint16_t> codes, std::uint32_t symbol_count) {
   std::uint32_t used_count = 0;
-  for (std::uint16_t& code : codes) {
-    const auto is_new = static_cast<std::uint32_t>(code == symbol_count);
-    code += (used_count & -is_new) - static_cast<std::uint32_t>(code - symbol_count - 1 < used_count);
-    used_count += is_new;
+  for (std::size_t first = 0; first < codes.size(); first += kCodeBlockSize) {
+    const auto block = codes.subspan(first, std::min(kCodeBlockSize, codes.size() - first));
+    if (symbol_count + used_count < UINT16_MAX && !contains_code(block, symbol_count)) {
+      shift_codes(block, symbol_count + 1, used_count, UINT16_MAX);
+      continue;
+    }
+    for (std::uint16_t& code : block) {
+      const auto is_new = static_cast<std::uint32_t>(code == symbol_count);
+      code += (used_count & -is_new) - static_cast<std::uint32_t>(code - symbol_count - 1 < used_count);
+      used_count += is_new;
+    }
   }
+}
+
+void write_targets(TargetCoding coding, std::span<const std::uint32_t> targets, ByteWriter& writer) {
+  writer.write_value(coding);
+  if (coding == TargetCoding::kSequential) return compress_sequential_targets(targets, writer);
+  if (coding == TargetCoding::kScattered) return compress_scattered_targets(targets, writer);
+  write_stream(encode_records(targets, RecordCoding::kStable), writer);
+}
+
+Bytes encode_targets(TargetCoding coding, std::span<const std::uint32_t> targets) {
+  ByteWriter writer;
+  write_targets(coding, targets, writer);
+  return writer.take_bytes();
+}
+
+TargetCoding choose_coding(std::span<const std::uint32_t> targets) {
+  // Bit packing is the fastest, so another coding must save this share of its size.
+  constexpr std::size_t kMinSavingDivisor = 32;
+  const std::size_t count = std::min(targets.size(), kTrialTargetCount);
+  const auto measure_coding =
+      [sample = targets.subspan((targets.size() - count) / 2, count)](TargetCoding coding) {
+        return std::pair{encode_targets(coding, sample).size(), coding};
+      };
+  auto bit_packed = measure_coding(TargetCoding::kBitPacked);
+  bit_packed.first -= bit_packed.first / kMinSavingDivisor;
+  return std::min({bit_packed, measure_coding(TargetCoding::kScattered),
+                   measure_coding(TargetCoding::kSequential)})
+      .second;
 }
 
 }  // namespace
@@ -95,22 +155,12 @@ PatchList decompress_patch_list(ByteReader& reader, PieceForm form, PackedRows& 
 
 void compress_targets(std::span<const std::uint32_t> targets, std::size_t row_count, bool is_scattered,
                       ByteWriter& writer) {
-  if (is_scattered) {
-    writer.write_value(TargetCoding::kScattered);
-    return compress_scattered_targets(targets, writer);
+  if (is_scattered) return write_targets(TargetCoding::kScattered, targets, writer);
+  if (targets.size() <= kMaxSequentialPatchCount * row_count) {
+    const Bytes sequential = encode_targets(TargetCoding::kSequential, targets);
+    if (8 * sequential.size() <= kMaxGoodTargetBits * targets.size()) return writer.write_bytes(sequential);
   }
-  ByteWriter trial;
-  if (targets.size() <= kMaxSequentialPatchCount * row_count) compress_sequential_targets(targets, trial);
-  const Bytes sequential = trial.take_bytes();
-  if (sequential.empty() || 8 * sequential.size() > kMaxGoodTargetBits * targets.size()) {
-    const Bytes bit_packed = encode_records(targets, RecordCoding::kStable);
-    if (sequential.empty() || bit_packed.size() <= sequential.size()) {
-      writer.write_value(TargetCoding::kBitPacked);
-      return write_stream(bit_packed, writer);
-    }
-  }
-  writer.write_value(TargetCoding::kSequential);
-  writer.write_bytes(sequential);
+  write_targets(choose_coding(targets), targets, writer);
 }
 
 void decompress_targets(ByteReader& reader, const PackedRows& packed, Buffer<std::uint32_t>& targets) {
@@ -118,6 +168,8 @@ void decompress_targets(ByteReader& reader, const PackedRows& packed, Buffer<std
   switch (reader.read_value<TargetCoding>()) {
     case TargetCoding::kLegacy:
       return decompress_legacy_targets(reader, packed, targets);
+    case TargetCoding::kCached:
+      return decompress_cached_targets(reader, count, targets);
     case TargetCoding::kScattered:
       return decompress_scattered_targets(reader, count, targets);
     case TargetCoding::kSequential:

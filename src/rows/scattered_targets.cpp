@@ -1,122 +1,141 @@
+// The states are divided into equal *ranges*. A target is coded as its range, and as its distance from the
+// last target in that range. That is short for a repeated target, and if each of many workers has numbered a
+// range of the states in their order of discovery. An unpredictable target takes no more bits than without
+// the model.
+//
+// The streams are the bit width of each zigzag distance, and the bits of each range and distance without its
+// leading 1.
 #include "rows/scattered_targets.h"
 
-#include "base/hash.h"
-#include "base/record_codec.h"
 #include "rows/byte_streams.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-/// The coding divides each target into a *prefix* and some low bits, and has a direct-mapped cache
-/// of recent prefixes. Its streams are a bit for each target that is set for a miss, the missed prefixes, the
-/// slots of the hits, and the low bits. Misses are unpredictable, so no loop branches on them.
-constexpr unsigned kCacheSlotBits = 11;
-constexpr std::size_t kCacheSlotCount = 1 << kCacheSlotBits;
-constexpr std::size_t kFlagsPerWord = 64;
+constexpr unsigned kTargetBits = std::numeric_limits<std::uint32_t>::digits;
+constexpr unsigned kMaxRangeBits = 13;
+/// The loops access a whole word at the position of each target.
+constexpr std::size_t kPaddingSize = sizeof(std::uint64_t);
 
-/// Returns the number of low bits that minimizes the size. They pay if nearby targets follow each other, as
-/// in a numbering in which each of many workers has a range of states.
-unsigned choose_low_bit_count(std::span<const std::uint32_t> targets) {
-  constexpr unsigned kMaxLowBitCount = 12;
-  // The estimate simulates a share of the prefixes in the same share of the cache.
-  constexpr unsigned kSampleBits = 4;
-  Buffer<std::uint32_t> sample(targets.size());
+/// A target has `range_bits` above `offset_bits`.
+struct TargetLayout {
+  std::uint32_t get_range(std::uint32_t target) const { return target >> offset_bits; }
+
+  /// Returns the zigzag distance, modulo the size of a range.
+  std::uint32_t encode_distance(std::uint32_t previous, std::uint32_t target) const {
+    const unsigned shift = kTargetBits - offset_bits;
+    return encode_zigzag(
+        static_cast<std::uint32_t>(static_cast<std::int32_t>((target - previous) << shift) >> shift));
+  }
+
+  std::uint8_t range_bits;
+  std::uint8_t offset_bits;  ///< From 1 to 31.
+};
+
+/// Without a branch for 0.
+unsigned get_distance_width(std::uint32_t distance) {
+  return std::bit_width(std::uint64_t{distance} << 1 | 1) - 1;
+}
+unsigned count_stored_bits(unsigned width) { return width - static_cast<unsigned>(width != 0); }
+
+/// Simulates a share of the ranges.
+TargetLayout choose_layout(std::span<const std::uint32_t> targets) {
+  constexpr unsigned kMinRangeBits = 5;
+  constexpr unsigned kSampleBits = 3;
+  constexpr std::size_t kMaxSimulatedCount = 32 << 10;
+  std::uint32_t all_bits = 1U << kMaxRangeBits;
+  for (const std::uint32_t target : targets) all_bits |= target;
+  const unsigned target_bits = get_bit_width(all_bits);
+  targets = targets.first(std::min(targets.size(), kMaxSimulatedCount));
+  Buffer<std::uint32_t> sample(targets.size() + 1);
   std::size_t sample_size = 0;
-  std::uint32_t all_bits = 0;
   for (const std::uint32_t target : targets) {
-    all_bits |= sample[sample_size] = target;
-    sample_size +=
-        static_cast<std::size_t>((target >> kMaxLowBitCount) * 0x85EBCA6BU <= UINT32_MAX >> kSampleBits);
+    sample[sample_size] = target;
+    sample_size += static_cast<std::size_t>(
+        ((target ^ targets[0]) >> (target_bits - kMinRangeBits)) % (1U << kSampleBits) == 0);
   }
   sample.resize(sample_size);
-  std::pair<std::size_t, unsigned> best{SIZE_MAX, 0};
-  for (unsigned low_bit_count = 0; low_bit_count <= kMaxLowBitCount; low_bit_count += 2) {
-    std::array<std::uint32_t, (kCacheSlotCount >> kSampleBits)> cache{};
-    std::size_t hit_count = 0;
-    for (const std::uint32_t target : sample) {
-      const std::uint32_t prefix = target >> low_bit_count;
-      std::uint32_t& cached = cache[hash_to_slot(prefix, kCacheSlotBits - kSampleBits)];
-      hit_count += static_cast<std::size_t>(std::exchange(cached, prefix) == prefix);
-    }
-    const std::size_t bit_count =
-        hit_count * (kCacheSlotBits + low_bit_count) + (sample_size - hit_count) * get_bit_width(all_bits);
-    best = std::min(best, {bit_count, low_bit_count});
+  TargetLayout best{};
+  std::size_t best_bit_count = SIZE_MAX;
+  Buffer<std::uint32_t> last_targets;
+  for (std::uint8_t range_bits = kMinRangeBits; range_bits <= kMaxRangeBits; range_bits += 2) {
+    const TargetLayout layout{range_bits, static_cast<std::uint8_t>(target_bits - range_bits)};
+    last_targets.assign(std::size_t{1} << range_bits, 0);
+    std::size_t bit_count = range_bits * sample_size;
+    for (const std::uint32_t target : sample)
+      bit_count += get_distance_width(
+          layout.encode_distance(std::exchange(last_targets[layout.get_range(target)], target), target));
+    if (bit_count >= best_bit_count) continue;
+    best_bit_count = bit_count;
+    best = layout;
   }
-  return best.second;
-}
-
-void compress_prefixes(std::span<const std::uint32_t> prefixes, ByteWriter& writer) {
-  std::array<std::uint32_t, kCacheSlotCount> cache{};
-  Buffer<std::uint64_t> miss_flags;
-  Buffer<std::uint32_t> misses(prefixes.size());
-  Buffer<std::uint32_t> slots(prefixes.size());
-  std::size_t miss_count = 0;
-  for (std::size_t first = 0; first < prefixes.size(); first += kFlagsPerWord) {
-    std::uint64_t flags = 0;
-    for (std::size_t index = first; index < std::min(first + kFlagsPerWord, prefixes.size()); ++index) {
-      const std::uint32_t prefix = misses[miss_count] = prefixes[index];
-      const std::uint32_t slot = slots[index - miss_count] = hash_to_slot(prefix, kCacheSlotBits);
-      const auto is_miss = static_cast<std::uint64_t>(std::exchange(cache[slot], prefix) != prefix);
-      flags |= is_miss << index % kFlagsPerWord;
-      miss_count += is_miss;
-    }
-    miss_flags.push_back(flags);
-  }
-  compress_stream(std::as_bytes(std::span(miss_flags)), writer);
-  write_stream(encode_records(std::span(misses).first(miss_count), RecordCoding::kStable), writer);
-  write_stream(encode_records(std::span(slots).first(prefixes.size() - miss_count), RecordCoding::kStable),
-               writer);
-}
-
-void decompress_prefixes(ByteReader& reader, std::size_t count, Buffer<std::uint32_t>& prefixes) {
-  const std::size_t word_count = (count + kFlagsPerWord - 1) / kFlagsPerWord;
-  const auto miss_flags =
-      decompress_stream(reader, word_count * sizeof(std::uint64_t)).reinterpret_as<std::uint64_t>();
-  // The missed prefixes follow the cache, so that one index selects from either.
-  Buffer<std::uint32_t> values(kCacheSlotCount, 0);
-  values.append(decode_records(read_stream(reader)).reinterpret_as<std::uint32_t>());
-  auto slots = decode_records(read_stream(reader)).reinterpret_as<std::uint32_t>();
-  std::size_t miss_count = 0;
-  for (const std::uint64_t flags : miss_flags) miss_count += std::popcount(flags);
-  if (miss_flags.size() != word_count || values.size() != kCacheSlotCount + miss_count ||
-      miss_count + slots.size() != count ||
-      (count % kFlagsPerWord != 0 && miss_flags.back() >> count % kFlagsPerWord != 0))
-    throw CorruptDataError("streams of cached targets disagree in their sizes");
-  slots.push_back(0);
-  prefixes.resize(count);
-  for (std::size_t index = 0, hit_count = 0; index < count; ++index) {
-    const std::size_t is_miss = miss_flags[index / kFlagsPerWord] >> index % kFlagsPerWord & 1;
-    const std::size_t slot = slots[hit_count] % kCacheSlotCount;
-    const std::uint32_t prefix = values[slot ^ ((slot ^ (kCacheSlotCount + index - hit_count)) & -is_miss)];
-    prefixes[index] = values[hash_to_slot(prefix, kCacheSlotBits)] = prefix;
-    hit_count += 1 - is_miss;
-  }
+  return best;
 }
 
 }  // namespace
 
 void compress_scattered_targets(std::span<const std::uint32_t> targets, ByteWriter& writer) {
-  const unsigned low_bit_count = choose_low_bit_count(targets);
-  writer.write_value<std::uint8_t>(low_bit_count);
-  if (low_bit_count == 0) return compress_prefixes(targets, writer);
-  Buffer<std::uint32_t> values(targets.size());
-  std::ranges::transform(targets, values.begin(),
-                         [=](std::uint32_t target) { return target >> low_bit_count; });
-  compress_prefixes(values, writer);
-  std::ranges::transform(targets, values.begin(),
-                         [=](std::uint32_t target) { return target & ((1U << low_bit_count) - 1); });
-  write_stream(encode_records(values, RecordCoding::kStable), writer);
+  const TargetLayout layout = choose_layout(targets);
+  Buffer<std::uint32_t> last_targets(std::size_t{1} << layout.range_bits, 0);
+  Bytes widths(targets.size());
+  Bytes bits(targets.size_bytes() + kPaddingSize);
+  // Local pointers stay in registers, although the stores of bytes could alias the buffers.
+  std::uint32_t* last = last_targets.data();
+  std::byte* next_width = widths.data();
+  std::byte* output = bits.data();
+  std::uint64_t pending = 0;
+  unsigned pending_count = 0;
+  for (const std::uint32_t target : targets) {
+    const std::uint32_t range = layout.get_range(target);
+    const std::uint32_t distance = layout.encode_distance(std::exchange(last[range], target), target);
+    const unsigned width = get_distance_width(distance);
+    const unsigned stored_count = count_stored_bits(width);
+    *next_width++ = static_cast<std::byte>(width);
+    pending |= std::uint64_t{(distance & ~(1U << stored_count)) << layout.range_bits | range}
+               << pending_count;
+    pending_count += layout.range_bits + stored_count;
+    std::memcpy(output, &pending, sizeof pending);
+    output += pending_count / 8;
+    pending >>= pending_count & ~7U;
+    pending_count %= 8;
+  }
+  std::memcpy(output, &pending, sizeof pending);
+  writer.write_value(layout);
+  compress_stream(widths, writer);
+  write_stream({bits.data(), output + kPaddingSize}, writer);
 }
 
 void decompress_scattered_targets(ByteReader& reader, std::size_t count, Buffer<std::uint32_t>& targets) {
-  const unsigned low_bit_count = reader.read_value<std::uint8_t>();
-  decompress_prefixes(reader, count, targets);
-  if (low_bit_count == 0) return;
-  const auto low_bits = decode_records(read_stream(reader)).reinterpret_as<std::uint32_t>();
-  if (low_bits.size() != count || low_bit_count >= std::numeric_limits<std::uint32_t>::digits)
-    throw CorruptDataError("low bits of cached targets have the wrong size");
-  for (std::size_t index = 0; index < count; ++index)
-    targets[index] = targets[index] << low_bit_count | low_bits[index];
+  const auto layout = reader.read_value<TargetLayout>();
+  const auto widths = decompress_stream(reader, count).reinterpret_as<std::uint8_t>();
+  const ByteSpan bits = read_stream(reader);
+  std::uint8_t max_width = 0;
+  std::size_t bit_count = count * layout.range_bits;
+  for (const std::uint8_t width : widths) {
+    max_width = std::max(max_width, width);
+    bit_count += count_stored_bits(width);
+  }
+  if (layout.range_bits == 0 || layout.range_bits > kMaxRangeBits ||
+      layout.range_bits + layout.offset_bits > kTargetBits || max_width > layout.offset_bits ||
+      widths.size() != count || bits.size() != bit_count / 8 + kPaddingSize)
+    throw CorruptDataError("streams of scattered targets disagree in their sizes");
+  Buffer<std::uint32_t> last_offsets(std::size_t{1} << layout.range_bits, 0);
+  targets.resize(count);
+  const std::uint32_t range_mask = (1U << layout.range_bits) - 1;
+  const std::uint32_t offset_mask = (1U << layout.offset_bits) - 1;
+  std::uint32_t* target = targets.data();
+  for (std::size_t position = 0; const unsigned width : widths) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, &bits[position / 8], sizeof word);
+    const std::uint32_t code = get_low_bits(word >> position % 8);
+    const unsigned stored_count = count_stored_bits(width);
+    position += layout.range_bits + stored_count;
+    const std::uint32_t distance =
+        (code >> layout.range_bits & ((1U << stored_count) - 1)) | (1U << width) >> 1;
+    const std::uint32_t range = code & range_mask;
+    *target++ =
+        range << layout.offset_bits | ((last_offsets[range] += decode_zigzag(distance)) & offset_mask);
+  }
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,3 +1,4 @@
+#include "rows/row_codec.h"
 #include "rows/row_order.h"
 #include "rows/window_assembler.h"
 #include "tests/automaton/fixtures.h"
@@ -71,6 +72,19 @@ TEST(PermutedPieceTest, CompressesRepeatedAndNearbyTargets) {
     EXPECT_LE(8 * encoded.size(), max_bits_per_target * set.rows.targets.size()) << range_size;
     EXPECT_TRUE(codec.unpack_piece({0, kRowCount, {.bytes = encoded}}).rows == set.rows) << range_size;
   }
+}
+
+TEST(OrderedPieceTest, CompressesNearbyTargetsAsAPermutedOneDoes) {
+  constexpr StateId kRowCount = 4001;
+  const Shape shape{kMaxStateCount, 8};
+  DenseRows rows{shape.symbol_count, Buffer<Label>(kRowCount, 0)};
+  for (std::uint32_t index = 0; index < kRowCount * shape.symbol_count; ++index)
+    rows.targets.push_back(mix_bits(mix_bits(index) % 500) % (kMaxStateCount - 64) + mix_bits(~index) % 64);
+  PackedRows packed;
+  pack_rows(rows, packed);
+  const Bytes encoded = encode_rows(packed, /*compress=*/true);
+  EXPECT_LE(encoded.size(), 3 * rows.targets.size());
+  EXPECT_TRUE(RowSetCodec(shape).unpack_piece({0, kRowCount, {.bytes = encoded}}).rows == rows);
 }
 
 TEST(WindowAssemblerTest, RestoresAnyRangeAndDigestsTheOtherRows) {
