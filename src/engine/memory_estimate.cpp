@@ -69,7 +69,8 @@ MemoryEstimate estimate_memory(const InputStatistics& input) {
     memory_bytes = std::clamp(estimate_sweep_memory(input), min_bytes, memory_bytes);
   }
   const std::uint64_t index_bytes = kIndexMemoryPerPatch * patch_count + estimate_extra_run_bytes(input);
-  return {memory_bytes, input.input_bytes + std::max(search_bytes, round_bytes + index_bytes)};
+  return {memory_bytes, input.input_bytes + std::max(search_bytes, round_bytes + index_bytes),
+          std::max(search_bytes, round_bytes)};
 }
 
 void limit_batch_memory(std::uint64_t batch_bytes, RefineOptions& options) {

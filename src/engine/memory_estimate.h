@@ -9,6 +9,7 @@ namespace dfamin {
 struct MemoryEstimate {
   std::uint64_t memory_bytes;
   std::uint64_t in_memory_bytes;
+  std::uint64_t index_round_bytes;  ///< `memory_bytes` if the job takes index rounds or jumps.
 };
 
 /// Assumes that the job's rows have the patches of `input`.

@@ -67,7 +67,7 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
   checkpoint.id_width = kIdWidth;
   share_checkpoint(shard, checkpoint);
   const VerifiedResult result =
-      minimize_with_renumbering(shard, checkpoint, options, sink, [&](const Shard& input_shard) {
+      minimize_with_renumbering(shard, checkpoint, options, sink, cache, [&](const Shard& input_shard) {
         return minimize_input(input_shard, checkpoint, options, sink, cache);
       });
   checkpoint.digest = result.digest;

@@ -4,7 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "checkpoint/progress_sink.h"
-#include "refine/options.h"
+#include "refine/refine.h"
 #include "verify/verify.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -14,9 +14,9 @@ using Minimizer = absl::FunctionRef<VerifiedResult(const Shard&)>;
 
 /// Collective. Continues from any RenumberingStage, and calls `minimize` on the user's input or on an
 /// internal one. Afterwards the output and the state map of `checkpoint` are verified, and in the user's
-/// numbering.
+/// numbering. The decision may load the user's input into `cache`.
 VerifiedResult minimize_with_renumbering(const Shard& shard, Checkpoint& checkpoint,
-                                         const RefineOptions& options, ProgressSink& sink,
+                                         const RefineOptions& options, ProgressSink& sink, ShardCache& cache,
                                          Minimizer minimize);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "automaton/renumbering.h"
 #include "engine/memory_estimate.h"
@@ -13,8 +14,12 @@ namespace {
 
 /// The unsorted runs, and the index.
 constexpr std::uint64_t kScratchPerPatch = 16;
+/// The delta rows.
+constexpr std::uint64_t kSweepScratchPerPatch = 10;
 /// The regions, the records, and the keys and replies of the widest sweep round.
-constexpr std::uint64_t kSweepScratchPerState = 64;
+constexpr std::uint64_t kSweepScratchIdsPerState = 16;
+/// The log of sweep rounds, the state map and the certificate.
+constexpr std::uint64_t kSweepStorageIdsPerState = 5;
 /// The log, the state map and the certificate.
 constexpr std::uint64_t kStoragePerState = 32;
 /// The saved depths and parents, which the checkpoints name until the job ends.
@@ -22,18 +27,23 @@ constexpr std::uint64_t kLastingSaveStoragePerState = 12;
 /// The other saves of a jump, and the outdated ones until their deletion. They are gone before the output.
 constexpr std::uint64_t kTransientSaveStoragePerState = 32;
 /// The two permutations and the internal state map.
-constexpr std::uint64_t kRenumberingStoragePerState = 12;
+constexpr std::uint64_t kRenumberingIdsPerState = 3;
+constexpr std::uint64_t kRowMarginDivisor = 8;
+
+std::uint64_t estimate_index_scratch(const InputStatistics& input) {
+  return input.input_bytes + kScratchPerPatch * input.patch_count + estimate_extra_run_bytes(input);
+}
 
 /// `row_bytes` is the size of one stored copy of the rows. A renumbering stores two more than the output.
-std::uint64_t estimate_storage(std::uint64_t state_count, std::uint64_t row_bytes, bool is_renumbered) {
+std::uint64_t estimate_storage(const InputStatistics& input, std::uint64_t row_bytes, bool is_renumbered) {
+  const StateNumber state_count = input.shape.state_count;
   return std::max(row_bytes, kTransientSaveStoragePerState * state_count) +
          (kStoragePerState + kLastingSaveStoragePerState) * state_count +
-         (is_renumbered ? 2 * row_bytes + kRenumberingStoragePerState * state_count : 0);
+         (is_renumbered ? 2 * row_bytes + kRenumberingIdsPerState * input.get_id_bytes() * state_count : 0);
 }
 
 /// Targets that compress in one numbering may not do so in another.
 std::uint64_t estimate_max_row_bytes(const InputStatistics& input) {
-  constexpr std::uint64_t kRowMarginDivisor = 8;
   const std::uint64_t row_bytes =
       std::max(input.input_bytes, input.patch_count * std::bit_width(input.shape.state_count) / 8);
   return row_bytes + row_bytes / kRowMarginDivisor;
@@ -41,23 +51,23 @@ std::uint64_t estimate_max_row_bytes(const InputStatistics& input) {
 
 /// The job may renumber any large input.
 std::uint64_t estimate_max_storage(const InputStatistics& input) {
-  const StateNumber state_count = input.shape.state_count;
-  return estimate_storage(state_count, estimate_max_row_bytes(input),
-                          input.is_permuted || state_count >= kMinSortedStateCount);
+  return estimate_storage(input, estimate_max_row_bytes(input),
+                          input.is_permuted || input.shape.state_count >= kMinSortedStateCount);
 }
 
 /// Assumes that the job's rows have the patches of `input`.
 ResourceEstimate estimate_for_patches(const InputStatistics& input) {
   const std::uint64_t state_count = input.shape.state_count;
   const MemoryEstimate memory = estimate_memory(input);
-  const std::uint64_t storage_bytes = estimate_storage(state_count, input.input_bytes, input.is_permuted);
-  return {.memory_bytes = memory.memory_bytes,
-          .storage_bytes = storage_bytes,
-          .in_memory_bytes = memory.in_memory_bytes,
-          .scratch_bytes = input.input_bytes + kScratchPerPatch * input.patch_count +
-                           estimate_extra_run_bytes(input) +
-                           (expects_sweep_rounds(input) ? kSweepScratchPerState * state_count : 0),
-          .extra_storage_bytes = estimate_max_storage(input) - storage_bytes};
+  const std::uint64_t storage_bytes = estimate_storage(input, input.input_bytes, input.is_permuted);
+  return {
+      .memory_bytes = memory.memory_bytes,
+      .storage_bytes = storage_bytes,
+      .in_memory_bytes = memory.in_memory_bytes,
+      .scratch_bytes =
+          estimate_index_scratch(input) +
+          (expects_sweep_rounds(input) ? kSweepScratchIdsPerState * input.get_id_bytes() * state_count : 0),
+      .extra_storage_bytes = estimate_max_storage(input) - storage_bytes};
 }
 
 /// With more patches than this in the user's numbering, the job renumbers the states.
@@ -68,11 +78,63 @@ std::uint64_t bound_copied_patch_count(const InputStatistics& input) {
   return std::min(static_cast<std::uint64_t>(bound), input.shape.state_count * input.shape.symbol_count);
 }
 
+/// Returns the rows that the job is expected to minimize. Those of a scattered input lose as large a share of
+/// their patches among kSampleSpacing times as many rows as they gain among that many fewer.
+InputStatistics predict_internal_input(const InputStatistics& input) {
+  constexpr double kWindowRowCount = 1 << 21;  // The rows among which a stored row has found its reference.
+  constexpr double kMaxStepCount = 1.5;
+  constexpr std::uint64_t kMinPatchesPerState = 2;
+  constexpr std::uint64_t kBytesPerPatch = 3;
+  const StateNumber state_count = input.shape.state_count;
+  if (input.extra_patch_count == 0) return input;
+  const auto patch_count = static_cast<double>(input.patch_count);
+  const double step_count =
+      std::clamp(std::log(static_cast<double>(state_count) / kWindowRowCount) / std::log(kSampleSpacing), 0.0,
+                 kMaxStepCount);
+  InputStatistics internal = input;
+  internal.scale_counts(std::max(
+      std::pow(patch_count / (patch_count + static_cast<double>(input.extra_patch_count)), step_count),
+      std::min(1.0, static_cast<double>(kMinPatchesPerState * state_count) / patch_count)));
+  internal.input_bytes = std::min(input.input_bytes, kBytesPerPatch * internal.patch_count);
+  return internal;
+}
+
+/// For a job whose least memory holds only sweep rounds, on the rows `internal`. Its disk figures do not
+/// cover index rounds either, nor a wrong prediction of the renumbering, unless the cluster has the memory
+/// for those.
+ResourceEstimate estimate_for_sweeps(const InputStatistics& input, const InputStatistics& internal) {
+  const std::uint64_t state_count = input.shape.state_count;
+  const std::uint64_t id_bytes = input.get_id_bytes();
+  const MemoryEstimate memory = estimate_memory(internal);
+  ResourceEstimate estimate{
+      .memory_bytes = memory.memory_bytes,
+      .storage_bytes = input.input_bytes + kSweepStorageIdsPerState * id_bytes * state_count,
+      .in_memory_bytes = memory.in_memory_bytes,
+      .scratch_bytes = internal.input_bytes + kSweepScratchPerPatch * internal.patch_count +
+                       kSweepScratchIdsPerState * id_bytes * state_count,
+      .extra_in_memory_bytes = memory.in_memory_bytes,
+      .extra_scratch_bytes = estimate_index_scratch(internal),
+      .extra_memory_bytes = memory.index_round_bytes};
+  if (input.is_permuted || input.extra_patch_count != 0) {
+    estimate.storage_bytes += 2 * internal.input_bytes + kRenumberingIdsPerState * id_bytes * state_count;
+    // The shuffled rows, and the sorted ones without compression.
+    estimate.scratch_bytes =
+        std::max(estimate.scratch_bytes, input.input_bytes + input.input_bytes / kRowMarginDivisor +
+                                             (id_bytes + 2) * internal.patch_count + 8 * state_count);
+  }
+  estimate.extra_storage_bytes =
+      std::max(estimate_max_storage(input), estimate.storage_bytes) - estimate.storage_bytes;
+  return estimate;
+}
+
 }  // namespace
 
 ResourceEstimate estimate_resources(const InputStatistics& input) {
+  const InputStatistics internal = predict_internal_input(input);
+  if (const MemoryEstimate memory = estimate_memory(internal); memory.memory_bytes < memory.index_round_bytes)
+    return estimate_for_sweeps(input, internal);
   ResourceEstimate estimate = estimate_for_patches(input);
-  if (input.extra_patch_count == 0) return estimate;
+  if (!input.is_permuted || input.extra_patch_count == 0) return estimate;
   // The job decides from another sample than the uploader, so it may keep the numbering of a permuted input.
   InputStatistics copy = input;
   copy.patch_count = bound_copied_patch_count(input);
@@ -82,8 +144,8 @@ ResourceEstimate estimate_resources(const InputStatistics& input) {
   estimate.extra_storage_bytes =
       std::max(estimate_max_storage(input), copy.input_bytes + ordered.storage_bytes) -
       estimate.storage_bytes;
-  estimate.ordered_in_memory_bytes = ordered.in_memory_bytes;
-  estimate.ordered_scratch_bytes = ordered.scratch_bytes;
+  estimate.extra_in_memory_bytes = ordered.in_memory_bytes;
+  estimate.extra_scratch_bytes = ordered.scratch_bytes;
   return estimate;
 }
 

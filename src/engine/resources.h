@@ -12,12 +12,13 @@ struct ResourceEstimate {
   std::uint64_t storage_bytes = 0;    ///< In addition to the input.
   std::uint64_t in_memory_bytes = 0;  ///< The memory with which it needs no scratch files.
   std::uint64_t scratch_bytes = 0;    ///< The most that those files take.
-  /// What an unforeseen renumbering or ordered copy, or a result that compresses poorly, adds to
-  /// `storage_bytes`.
+  /// What a rare case adds to `storage_bytes`: an unforeseen renumbering or ordered copy, a result that
+  /// compresses poorly, or the jumps of a large input that sweep rounds do not finish.
   std::uint64_t extra_storage_bytes = 0;
-  // `in_memory_bytes` and `scratch_bytes` if the job runs on an ordered copy of a permuted input.
-  std::uint64_t ordered_in_memory_bytes = 0;
-  std::uint64_t ordered_scratch_bytes = 0;
+  // `in_memory_bytes`, `scratch_bytes` and `memory_bytes` in that case, or 0 if they are no greater.
+  std::uint64_t extra_in_memory_bytes = 0;
+  std::uint64_t extra_scratch_bytes = 0;
+  std::uint64_t extra_memory_bytes = 0;
 };
 
 /// What the segments of an input reveal. With the defaults, an estimate is a lower bound for `shape`.

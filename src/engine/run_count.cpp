@@ -2,15 +2,22 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "automaton/renumbering.h"
 #include "base/hash.h"
 #include "refine/index/edge_runs.h"
-#include "rows/row_order.h"
+#include "rows/renumbering_costs.h"
+#include "rows/row_set.h"
+#include "rows/sorting_gain.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::size_t kMaxSampledRowCount = 4096;
-constexpr std::size_t kIncompressibleTransitionBytes = 3;
+
+bool is_incompressible(const Piece& piece, const Shape& shape) {
+  constexpr std::size_t kMinTransitionBytes = 3;
+  return piece.encoded.bytes.size() >= kMinTransitionBytes * piece.row_count * shape.symbol_count;
+}
 
 /// The index numbers a limited number of symbol sets. A run of any other takes an entry for each symbol.
 std::uint64_t count_entries(const PackedRows& packed) {
@@ -41,15 +48,6 @@ std::uint64_t estimate_entry_count(PackedRows packed) {
   return count_entries(packed) * patch_count / packed.patch_offsets[row_count];
 }
 
-/// Returns the patches that `set` would have if each row had only the neighbors of a sample.
-std::uint64_t count_sparse_patches(const RowSet& set) {
-  RowIndexes sample;
-  for (std::uint32_t row = 0; row < set.get_row_count(); row += kSampleSpacing) sample.push_back(row);
-  PackedRows packed;
-  pack_rows(set.rows, sample, packed);
-  return packed.patch_targets.size() * set.get_row_count() / sample.size();
-}
-
 /// Estimates the sum of `count_in_piece` over the pieces of `segment` from a sample of them.
 std::uint64_t estimate_piece_sum(ByteSpan segment, const auto& count_in_piece) {
   constexpr std::size_t kPiecesPerSample = 16;
@@ -70,24 +68,27 @@ std::uint64_t estimate_piece_sum(ByteSpan segment, const auto& count_in_piece) {
 }  // namespace
 
 std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape) {
-  RowSetCodec codec(shape);
+  RowSetCodec codec = RowSetCodec::make_trusting(shape);
   return estimate_piece_sum(segment, [&](const Piece& piece) {
     // Such a piece has an entry for almost every transition, and a segment has too few to sample them.
-    const std::uint64_t transition_count = piece.row_count * shape.symbol_count;
-    if (piece.row_count > kMaxSampledRowCount &&
-        piece.encoded.bytes.size() >= kIncompressibleTransitionBytes * transition_count)
-      return transition_count;
+    if (piece.row_count > kMaxSampledRowCount && is_incompressible(piece, shape))
+      return piece.row_count * shape.symbol_count;
     return estimate_entry_count(codec.decode_piece(piece).rows);
   });
 }
 
 std::uint64_t estimate_extra_patch_count(ByteSpan segment, const Shape& shape) {
-  RowSetCodec codec(shape);
+  RowSetCodec codec = RowSetCodec::make_trusting(shape);
   return estimate_piece_sum(segment, [&](const Piece& piece) -> std::uint64_t {
-    if (!is_permuted_piece(piece.encoded.bytes)) return 0;
+    if (!is_permuted_piece(piece.encoded.bytes) &&
+        (shape.state_count < kMinSortedStateCount || is_incompressible(piece, shape) ||
+         piece.encoded.bytes.size() < kMinScatteredRowBytes * piece.row_count))
+      return 0;
     const PackedRowSet& packed = codec.decode_piece(piece);
     const std::uint64_t patch_count = packed.rows.patch_targets.size();
-    return std::max(count_sparse_patches(codec.unpack_piece(packed)), patch_count) - patch_count;
+    const std::uint64_t sparse_count =
+        count_sparse_patches(codec.unpack_piece(packed).rows, list_indexes(piece.row_count), kSampleSpacing);
+    return std::max(sparse_count, patch_count) - patch_count;
   });
 }
 

@@ -9,8 +9,9 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 /// a sample of its pieces. A patch that sets many symbols can cause one for each.
 std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape);
 
-/// Returns about the most patches that the permuted rows of a valid input `segment` gain in the sorted sample
-/// by which a job decides whether to renumber. That bounds the patches of an ordered copy.
+/// Returns about the patches that the permuted or scattered rows of a valid input `segment` gain in a sample
+/// of one in kSampleSpacing. That predicts the patches after a renumbering, and bounds those of an ordered
+/// copy.
 std::uint64_t estimate_extra_patch_count(ByteSpan segment, const Shape& shape);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -30,7 +30,7 @@ void compute_quotient(const Shard& shard, SegmentStore& certificate_store, Check
   if (checkpoint.progress.phase >= Phase::kVerification) return;
   const RefineContext context{shard, options, cache.input, checkpoint, sink, certificate_store};
   context.report_phase(Phase::kLoad);
-  cache.input.load_chunks(shard, checkpoint.input.rows);
+  if (!cache.is_input_loaded) cache.input.load_chunks(shard, checkpoint.input.rows);
 
   write_output_rows(context, find_state_map(context, cache));
 }

@@ -8,6 +8,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 struct ShardCache {
   InputRows input;
+  bool is_input_loaded = false;  ///< In this epoch. Equal on all ranks.
   std::vector<EdgeIndex> indexes;
 };
 

@@ -5,11 +5,8 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
-/// What every step of one rank works with. The batch sizes change no result.
+/// What every step of one rank works with. The batch sizes are equal on all ranks, and change no result.
 struct Context {
-  /// Rows that stay packed take at most half of the memory.
-  std::size_t get_packed_row_count() const { return 2 * batch_row_count; }
-
   /// A bucket has about one batch of rows, and seldom more than this. RowOrder::sort_rows accepts this many.
   std::size_t get_sorted_row_count() const {
     return std::min(2 * batch_row_count, (std::size_t{1} << 29) / shard.shape.symbol_count);

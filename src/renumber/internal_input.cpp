@@ -3,76 +3,13 @@
 #include "base/record_codec.h"
 #include "renumber/order_choice.h"
 #include "renumber/row_shuffle.h"
-#include "renumber/splitter_choice.h"
+#include "renumber/splitter_sample.h"
 #include "rows/row_codec.h"
 #include "rows/row_digest.h"
 #include "shard/shard_io.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
-
-/// The size of a range of buckets deviates from the mean by about one over the root of its sample size.
-constexpr std::size_t kSampleRowsPerBucket = 32;
-constexpr std::size_t kMinSampleRowsPerRank = 128;
-
-/// Returns the number of buckets of each rank: one for each batch, as far as their sample fits a batch. More
-/// would cut each batch into pieces that are too small to compress, and have more splitters than fit.
-std::size_t count_rank_buckets(const Context& context, const PieceRange& input) {
-  return std::clamp<std::size_t>(context.batch_row_count / kSampleRowsPerBucket / context.shard.rank_count, 1,
-                                 input.get_batch_count());
-}
-
-/// Returns the index of each splitter in a sorted sample of `sample_size` rows. The buckets of a rank are
-/// proportional to its share.
-Buffer<std::uint64_t> list_bound_indexes(const RankShares& shares, std::size_t rank_bucket_count,
-                                         std::uint64_t sample_size) {
-  Buffer<std::uint64_t> indexes;
-  for (Rank rank = 0; rank < shares.get_rank_count(); ++rank) {
-    const std::uint64_t first = shares.get_first_value(rank, 32);
-    const std::uint64_t size = shares.get_first_value(rank + 1, 32) - first;
-    for (std::size_t bucket = rank == 0 ? 1 : 0; bucket < rank_bucket_count; ++bucket)
-      indexes.push_back((first + size * bucket / rank_bucket_count) * sample_size >> 32);
-  }
-  return indexes;
-}
-
-/// Collective. Samples one pseudo-random position from each stratum of consecutive ones.
-Splitters sample_splitters(const Context& context, const PieceRange& input, const RowOrder& order) {
-  const Shard& shard = context.shard;
-  const std::size_t rank_bucket_count = count_rank_buckets(context, input);
-  const std::size_t sample_size =
-      shard.rank_count * std::max(kSampleRowsPerBucket * rank_bucket_count, kMinSampleRowsPerRank);
-  const std::uint64_t spacing = (shard.shape.state_count - 1) / sample_size + 1;
-  const auto list_sampled_rows = [=](const auto& piece) {
-    RowIndexes rows;
-    for (std::uint64_t stratum = piece.first_state / spacing;
-         stratum * spacing < piece.first_state + piece.row_count; ++stratum) {
-      const std::uint64_t row = stratum * spacing + mix_bits(stratum) % spacing - piece.first_state;
-      if (row < piece.row_count) rows.push_back(narrow_cast(row));
-    }
-    return rows;
-  };
-  RowSetCodec codec(shard.shape);
-  QueueSpace space(shard, kSampleBudgetDivisor);
-  QueueBuilder sample(space);
-  const auto sample_batch = [&](std::span<const Piece> pieces) {
-    for (const Piece& piece : pieces) {
-      const RowSet& set = codec.unpack_piece(piece);
-      for (const std::uint32_t row : list_sampled_rows(piece)) sample.append_row(set, row);
-    }
-  };
-  input.visit_batches("sampling splitters", sample_batch,
-                      [&](const PieceLocation& piece) { return !list_sampled_rows(piece).empty(); });
-  const PieceQueue rows = gather_sample(context, std::move(sample).take_queue(), space);
-  const Buffer<std::uint64_t> indexes =
-      list_bound_indexes(shard.placement.get_shares(), rank_bucket_count, rows.get_row_count());
-  Splitters splitters{order, RowSet(shard.shape.symbol_count)};
-  splitters.bounds.reserve_rows(indexes.size());
-  select_bounds(context, rows, order, indexes, space).visit_rows(/*max_row_count=*/1, [&](const RowSet& set) {
-    splitters.bounds.append_rows(set);
-  });
-  return splitters;
-}
 
 /// One rank's range of the internal automaton, with states and targets in the user's numbering.
 struct SortedRange {
@@ -83,13 +20,14 @@ struct SortedRange {
 
 /// Collective.
 SortedRange sort_input(const Context& context, const PieceRange& input, const RowOrder& order,
-                       QueueSpace& space) {
+                       SplitterSample&& sample, QueueSpace& space) {
   const Shard& shard = context.shard;
-  const Splitters splitters = sample_splitters(context, input, order);
+  const std::size_t rank_bucket_count = sample.get_rank_bucket_count();
+  const Splitters splitters = std::move(sample).choose_splitters(order);
   RowSetCodec codec(shard.shape, shard.profile.compresses_segments);
   Buffer<Rank> bucket_ranks;
   for (std::size_t bucket = 0; bucket < splitters.get_bucket_count(); ++bucket)
-    bucket_ranks.push_back(narrow_cast(bucket / count_rank_buckets(context, input)));
+    bucket_ranks.push_back(narrow_cast(bucket / rank_bucket_count));
   RowShuffle shuffle(shard, std::move(bucket_ranks));
   input.visit_batches("shuffling rows", [&](std::span<const Piece> pieces) {
     shuffle.add_pieces(pieces, splitters);
@@ -146,8 +84,8 @@ InternalInput store_rows(const Context& context, SortedRange range, const StateM
     shard.report_step({"renumbering rows", state - range.first_state, row_count});
     std::vector<PackedRows> pieces;
     std::vector<std::span<StateId>> targets;
-    for (std::size_t count = 0; count < context.get_packed_row_count() && range.pieces.get_row_count() != 0;
-         count += pieces.back().get_row_count())
+    for (std::size_t count = 0; count < context.batch_state_count && range.pieces.get_row_count() != 0;
+         count += pieces.back().get_row_count() + pieces.back().patch_targets.size())
       decode_validated_rows(range.pieces.take_piece().encoded.bytes, shard.shape.symbol_count,
                             pieces.emplace_back());
     targets.reserve(pieces.size());
@@ -170,21 +108,19 @@ InternalInput store_rows(const Context& context, SortedRange range, const StateM
 }  // namespace
 
 std::optional<InternalInput> store_internal_input(const Context& context, const StoredAutomaton& input,
-                                                  RenumberingMode mode) {
+                                                  bool is_permuted, RenumberingMode mode) {
   const Shard& shard = context.shard;
-  const bool is_permuted = is_true_on_any_rank(
-      shard.communicator, std::ranges::any_of(input.rows, &DatasetSegment::permuted_piece_count));
-  if (mode == RenumberingMode::kAutomatic && shard.shape.state_count < kMinSortedStateCount)
-    mode = RenumberingMode::kNever;
-  if (mode == RenumberingMode::kNever && !is_permuted) return std::nullopt;
-
   shard.report_step({"reading rows"});
   const PieceRange pieces(shard, input, context.batch_row_count);
-  const std::optional<RowOrder> order = choose_order(context, pieces, is_permuted, mode);
+  SplitterSample sample(context, pieces);
+  const std::optional<RowOrder> order =
+      choose_order(context, pieces, is_permuted, mode,
+                   [&](const Piece& piece, const RowSet& set) { sample.add_piece(piece, set); });
   if (!order && !is_permuted) return std::nullopt;
+  if (!is_permuted || mode == RenumberingMode::kNever) sample.read_pieces(is_permuted);
 
   QueueSpace space(shard, /*budget_divisor=*/4);
-  SortedRange range = sort_input(context, pieces, order.value_or(RowOrder()), space);
+  SortedRange range = sort_input(context, pieces, order.value_or(RowOrder()), std::move(sample), space);
   if (!order) return store_rows(context, std::move(range), nullptr);
   StateMapping internal_states(shard, shard.shape, context.batch_state_count);
   DatasetWriter writer(shard.store, Retention::kScratch);

@@ -16,8 +16,9 @@ struct InternalInput {
 };
 
 /// Collective. Stores `input` with its states numbered in the order of choose_order. Without such an order,
-/// stores a copy if `input` has permuted pieces, and otherwise returns nothing.
+/// stores a copy if `is_permuted`, which tells whether `input` has permuted pieces, and otherwise returns
+/// nothing.
 std::optional<InternalInput> store_internal_input(const Context& context, const StoredAutomaton& input,
-                                                  RenumberingMode mode);
+                                                  bool is_permuted, RenumberingMode mode);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "renumber/row_shuffle.h"
 #include "renumber/splitter_choice.h"
+#include "rows/sorting_gain.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
@@ -38,15 +39,16 @@ struct SampledRows {
   std::size_t bucket_count;
 };
 
-/// Each stratum is a bucket.
-SampledRows read_sample(const PieceRange& input, bool is_permuted, const ChunkSample& sample,
-                        QueueSpace& space) {
-  RowSetCodec codec(input.get_shape());
+/// Each stratum is a bucket. If `is_permuted`, it also passes each piece to `visit_piece`.
+SampledRows read_sample(const PieceRange& input, bool is_permuted, PieceVisitor visit_piece,
+                        const ChunkSample& sample, QueueSpace& space) {
+  RowSetCodec codec = RowSetCodec::make_trusting(input.get_shape());
   QueueBuilder rows(space);
   Buffer<std::uint32_t> strata;
   const auto sample_batch = [&](std::span<const Piece> pieces) {
     for (const Piece& piece : pieces) {
       const RowSet& set = codec.unpack_piece(piece);
+      if (is_permuted) visit_piece(piece, set);
       for (std::size_t row = 0; row < set.get_row_count(); ++row) {
         if (!sample.contains_state(set.states[row])) continue;
         rows.append_row(set, row);
@@ -60,12 +62,21 @@ SampledRows read_sample(const PieceRange& input, bool is_permuted, const ChunkSa
   return {std::move(rows).take_queue(), std::move(strata), sample.get_stratum_count()};
 }
 
+void add_rows(const DenseRows& rows, PackedSize& size) {
+  PackedRows packed;
+  pack_rows(rows, packed);
+  size.add_piece(packed);
+}
+
+void add_rows(const DenseRows& rows, SortedSize& size) {
+  size.add_piece(rows, list_indexes(rows.get_row_count()));
+}
+
 /// Adds the sorted rows of `bucket` to `size`, in the pieces of RowSetCodec::split_into_pieces.
-void measure_bucket(const Context& context, const PieceQueue& bucket, const RowOrder& order,
-                    PackedSize& size) {
-  RowSetCodec codec(context.shard.shape);
+void measure_bucket(const Context& context, const PieceQueue& bucket, const RowOrder& order, auto& size) {
   const RowIndexes positions = list_indexes(bucket.get_row_count());
-  const std::vector<std::span<const std::uint32_t>> pieces = codec.split_into_pieces(positions);
+  const std::vector<std::span<const std::uint32_t>> pieces =
+      RowSetCodec(context.shard.shape).split_into_pieces(positions);
   auto piece = pieces.begin();
   RowSet piece_rows(context.shard.shape.symbol_count);
   piece_rows.reserve_rows(pieces.back().size());
@@ -73,33 +84,33 @@ void measure_bucket(const Context& context, const PieceQueue& bucket, const RowO
     for (const std::uint32_t row : indexes) {
       piece_rows.append_row(set, row);
       if (piece_rows.get_row_count() < piece->size()) continue;
-      size.add_piece(codec.pack_piece(piece_rows, std::span(positions).first(piece++->size())).rows);
+      add_rows(piece_rows.rows, size);
       piece_rows.clear_rows();
+      ++piece;
     }
   });
 }
 
 /// Collective. Sorts and packs each bucket of the `sample` of all ranks by itself.
-PackedSize measure_buckets(const Context& context, const SampledRows& sample, const RowOrder& order) {
+template <typename Size>
+Size measure_buckets(const Context& context, const SampledRows& sample, const RowOrder& order) {
   const Shard& shard = context.shard;
   Buffer<Rank> bucket_ranks;
   for (std::uint64_t bucket = 0; bucket < sample.bucket_count; ++bucket)
     bucket_ranks.push_back(shard.placement.get_shares().find_item_owner(bucket, sample.bucket_count));
   RowShuffle shuffle(shard, std::move(bucket_ranks));
   const std::uint32_t* row_bucket = sample.row_buckets.data();
+  bool has_more = true;
   sample.rows.visit_rows(context.batch_row_count, [&](const RowSet& set) {
     std::vector<RowIndexes> buckets(sample.bucket_count);
     for (std::uint32_t row = 0; row < set.get_row_count(); ++row) buckets[*row_bucket++].push_back(row);
     shuffle.add_rows(set, buckets);
-    shuffle.exchange_rows(/*has_more=*/true);
+    has_more = shuffle.exchange_rows(/*has_more=*/row_bucket != sample.row_buckets.end());
   });
-  while (shuffle.exchange_rows()) continue;
-  PackedSize size;
+  while (has_more) has_more = shuffle.exchange_rows();
+  Size size;
   shuffle.drain_buckets([&](const PieceQueue& bucket) { measure_bucket(context, bucket, order, size); });
-  return all_reduce_value(shard.communicator, size, [](const PackedSize& left, const PackedSize& right) {
-    return PackedSize{left.row_count + right.row_count, left.patch_count + right.patch_count,
-                      left.line_count + right.line_count};
-  });
+  return all_reduce_value(shard.communicator, size);
 }
 
 /// Returns the row of `required_state`, and about one in `spacing` of the other `rows`.
@@ -135,15 +146,24 @@ void assign_buckets(const Context& context, const RowOrder& order, const PieceQu
 
 }  // namespace
 
+bool has_scattered_rows(const Shard& shard, absl::FunctionRef<const DenseRows&(const Chunk&)> unpack_chunk) {
+  const ChunkSample sample(shard);
+  PackedSize size;
+  for (const Chunk& chunk : shard.chunks) {
+    if (sample.contains_state(chunk.first_state)) add_rows(unpack_chunk(chunk), size);
+  }
+  return is_renumbering_profitable(all_reduce_value(shard.communicator, size), /*sorted_patch_count=*/0);
+}
+
 std::optional<RowOrder> choose_order(const Context& context, const PieceRange& input, bool is_permuted,
-                                     RenumberingMode mode) {
+                                     RenumberingMode mode, PieceVisitor visit_piece) {
   if (mode == RenumberingMode::kNever) return std::nullopt;
   const ChunkSample chunks(context.shard);
   QueueSpace space(context.shard, kSampleBudgetDivisor);
-  SampledRows sample = read_sample(input, is_permuted, chunks, space);
-  const PackedSize unsorted = measure_buckets(context, sample, RowOrder());
+  SampledRows sample = read_sample(input, is_permuted, visit_piece, chunks, space);
+  const auto unsorted = measure_buckets<PackedSize>(context, sample, RowOrder());
   const auto should_sort = [&](std::uint64_t sorted_patch_count) {
-    return mode == RenumberingMode::kAlways || is_sorting_profitable(unsorted, sorted_patch_count);
+    return mode == RenumberingMode::kAlways || is_renumbering_profitable(unsorted, sorted_patch_count);
   };
   if (!should_sort(0)) return std::nullopt;
 
@@ -159,8 +179,9 @@ std::optional<RowOrder> choose_order(const Context& context, const PieceRange& i
   for (std::size_t bucket = 1; bucket < bucket_count; ++bucket)
     bound_indexes.push_back(bucket * fitted_rows.get_row_count() / bucket_count);
   assign_buckets(context, order, select_bounds(context, fitted_rows, order, bound_indexes, space), sample);
-  return should_sort(measure_buckets(context, sample, order).patch_count) ? std::optional(std::move(order))
-                                                                          : std::nullopt;
+  if (!should_sort(measure_buckets<SortedSize>(context, sample, order).extrapolate_patch_count()))
+    return std::nullopt;
+  return order;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

@@ -51,7 +51,7 @@ Piece PieceQueue::take_piece() {
 }
 
 void PieceQueue::visit_rows(std::size_t max_row_count, RowVisitor visit) const {
-  RowSetCodec codec(space_->shape);
+  RowSetCodec codec = RowSetCodec::make_trusting(space_->shape);
   RowSet set(space_->shape.symbol_count);
   set.reserve_rows(std::min(row_count_, max_row_count));
   const auto visit_block = [&](ByteSpan bytes) {

@@ -45,7 +45,7 @@ void RowShuffle::add_pieces(std::span<const Piece> pieces, const Splitters& spli
   // A piece that an uploader has sorted falls into few buckets, so it is sent at once. The rows of smaller
   // selections compress only together with those of other pieces.
   constexpr std::size_t kMinRowsPerSelection = 128;
-  RowSetCodec codec(shard_.shape);
+  RowSetCodec codec = RowSetCodec::make_trusting(shard_.shape);
   RowSet rows(shard_.shape.symbol_count);
   std::vector<RowIndexes> waiting_buckets(splitters.get_bucket_count());
   for (; !pieces.empty(); pieces = pieces.subspan(1)) {

@@ -7,9 +7,11 @@
 
 #include "automaton/part_layouts.h"
 #include "base/ordered_pipeline.h"
+#include "base/sort.h"
 #include "rows/row_codec.h"
 #include "rows/row_digest.h"
 #include "rows/row_order.h"
+#include "rows/sorting_gain.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -22,8 +24,13 @@ constexpr std::size_t kJudgedRowCount = 1 << 15;
 constexpr std::size_t kJudgedPieceCount = 8;
 constexpr std::size_t kTrialsPerWindow = 4;
 /// One sorted window makes a job that keeps its numbering copy the whole input. An unsorted one only takes
-/// more storage. So a trial must pay for that copy too.
-constexpr double kMinTrialGainRatio = 1.5;
+/// more storage. The job extrapolates the gain of its sample, so this gain of a trial almost always suffices.
+constexpr double kMinTrialGain = 6.75;
+/// A trial is omitted if fewer of its transitions are expected to be repeated.
+constexpr double kMinTrialRepetition = 1.0 / 16;
+/// A first, small trial ends the attempt unless it saves one in kMinSavingDivisor patches.
+constexpr std::size_t kFirstTrialPieceCount = 6;
+constexpr std::uint64_t kMinSavingDivisor = 32;
 /// A trial packs one in this many pieces.
 constexpr std::size_t kTrialPieceSpacing = 8;
 /// A bucket is one thread's task, and fits the cache better than a window.
@@ -34,6 +41,25 @@ void compress_piece(const DenseRows& rows, PackedRows& packed, InputPiece& piece
   pack_rows(rows, packed);
   piece.patch_count = packed.patch_targets.size();
   piece.encoded = encode_rows(packed, /*compress=*/true);
+}
+
+/// Returns the share of the transitions that repeat the target of an earlier row on the same symbol,
+/// estimated from those into a sample of the states.
+double measure_repetition(const DenseRows& rows) {
+  constexpr std::uint32_t kTargetSpacing = 32;
+  constexpr unsigned kSymbolBits = 16;
+  Buffer<std::uint64_t> transitions;
+  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+    for (std::uint32_t symbol = 0; const StateId target : rows.get_row(row)) {
+      if (mix_bits(target) % kTargetSpacing == 0)
+        transitions.push_back(std::uint64_t{target} << kSymbolBits | symbol);
+      ++symbol;
+    }
+  }
+  const std::size_t sample_size = transitions.size();
+  sort_distinct_keys(transitions);
+  return static_cast<double>(kTargetSpacing * (sample_size - transitions.size())) /
+         static_cast<double>(rows.targets.size());
 }
 
 Splitters choose_splitters(const RowSet& set) {
@@ -67,8 +93,14 @@ class PieceSorter {
     if (window_.row_count == 0) return pass_piece(std::move(piece));
     collect_piece(std::move(piece));
     if (!is_sorting_profitable_ && rows_.get_row_count() >= trial_size_) {
-      is_sorting_profitable_ = run_trial();
-      if (!is_sorting_profitable_) return abandon_window();
+      const auto [unsorted, sorted_patch_count] = run_trial();
+      const bool saves_patches =
+          sorted_patch_count <= unsorted.patch_count - unsorted.patch_count / kMinSavingDivisor;
+      const std::size_t full_size = get_trial_size(window_.row_count);
+      is_sorting_profitable_ = estimate_sorting_gain(unsorted, sorted_patch_count) >= kMinTrialGain;
+      if (!is_sorting_profitable_ && (!saves_patches || rows_.get_row_count() >= full_size))
+        return abandon_window();
+      trial_size_ = full_size;
     }
     if (rows_.get_row_count() < window_.row_count) return;
     sort_window();
@@ -82,13 +114,39 @@ class PieceSorter {
     const StateRange range = piece.range;
     excess_bytes_ +=
         std::ssize(piece.encoded) - static_cast<std::int64_t>(kMinSortedBytesPerRow * range.row_count);
-    consume_(std::move(piece));
     passed_row_count_ += range.row_count;
-    if (++passed_piece_count_ < kJudgedPieceCount && passed_row_count_ < kJudgedRowCount) return;
-    passed_piece_count_ = passed_row_count_ = 0;
-    if (std::exchange(excess_bytes_, 0) > 0 && range.get_end_state() >= next_trial_state_ &&
-        part_.shape.state_count >= kMinSortedStateCount)
-      open_window(range.get_end_state());
+    bool starts_trial = false;
+    if (++passed_piece_count_ == kJudgedPieceCount || passed_row_count_ >= kJudgedRowCount) {
+      passed_piece_count_ = passed_row_count_ = 0;
+      starts_trial = std::exchange(excess_bytes_, 0) > 0 && range.get_end_state() >= next_trial_state_ &&
+                     part_.shape.state_count >= kMinSortedStateCount;
+    }
+    if (starts_trial && !may_pass_trial(piece)) {
+      starts_trial = false;
+      postpone_trial(range.first_state, range.get_end_state());
+    }
+    consume_(std::move(piece));
+    if (starts_trial) open_window(range.get_end_state());
+  }
+
+  /// Among k times as many rows, at most about k times the share of the transitions is repeated.
+  bool may_pass_trial(const InputPiece& piece) const {
+    const auto [first_state, row_count] = piece.range;
+    RowSetCodec codec = RowSetCodec::make_trusting(part_.shape);
+    const double share =
+        measure_repetition(codec.unpack_piece({first_state, row_count, {.bytes = piece.encoded}}).rows);
+    return share * static_cast<double>(get_trial_size(max_window_size_)) >=
+           kMinTrialRepetition * static_cast<double>(row_count);
+  }
+
+  /// A larger trial than the job's own sample would sort inputs that the job then has to restore.
+  std::size_t get_trial_size(std::size_t window_size) const {
+    return std::min<std::size_t>(window_size / kTrialsPerWindow, part_.shape.state_count / kSampleSpacing);
+  }
+
+  /// Follows a failure on the given states. The growing distance makes the number of failures logarithmic.
+  void postpone_trial(StateNumber first_state, StateNumber end_state) {
+    next_trial_state_ = end_state + 2 * (first_state - part_.range.first_state);
   }
 
   /// Divides the rest of the part into windows of equal size, and starts to collect the first.
@@ -99,9 +157,8 @@ class PieceSorter {
     const StateRange last_piece =
         get_aligned_range(part_, first_state + size - 1, get_chunk_bits(part_.shape));
     window_ = {first_state, last_piece.get_end_state() - first_state};
-    // A larger trial than the job's own sample would sort inputs that the job then has to restore.
     trial_size_ =
-        std::min<std::size_t>(window_.row_count / kTrialsPerWindow, part_.shape.state_count / kSampleSpacing);
+        std::min(get_trial_size(window_.row_count), kFirstTrialPieceCount << get_chunk_bits(part_.shape));
     rows_.clear_rows();
     rows_.reserve_rows(size + (std::size_t{2} << get_chunk_bits(part_.shape)));
     pieces_.clear();
@@ -125,8 +182,8 @@ class PieceSorter {
     pieces_.push_back({piece.range, piece.checksum});
   }
 
-  /// Returns whether sorting the collected rows is profitable.
-  bool run_trial() const {
+  /// Returns the size of some of the collected rows, and their patches after sorting.
+  std::pair<PackedSize, std::uint64_t> run_trial() const {
     RowSetCodec codec(part_.shape);
     const RowIndexes unsorted_rows = list_indexes(rows_.get_row_count());
     const RowIndexes sorted_rows = choose_splitters(rows_).order.sort_rows(rows_);
@@ -139,7 +196,7 @@ class PieceSorter {
       unsorted_size.add_piece(codec.pack_piece(rows_, unsorted[index]).rows);
       sorted_patch_count += codec.pack_piece(rows_, sorted[index]).rows.patch_targets.size();
     }
-    return is_sorting_profitable(unsorted_size, sorted_patch_count, kMinTrialGainRatio);
+    return {unsorted_size, sorted_patch_count};
   }
 
   void abandon_window() {
@@ -154,9 +211,7 @@ class PieceSorter {
       });
     }
     pipeline.drain_results();
-    // Doubling the distance makes the number of failed trials logarithmic.
-    next_trial_state_ =
-        std::uint64_t{window_.get_end_state()} + (window_.first_state - part_.range.first_state);
+    postpone_trial(window_.first_state, window_.get_end_state());
     close_window();
   }
 

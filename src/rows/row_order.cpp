@@ -9,7 +9,6 @@
 #include <numeric>
 
 #include "base/sort.h"
-#include "rows/renumbering_costs.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "rows/row_order.cpp"
@@ -19,14 +18,84 @@
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE {
 
+constexpr unsigned kStateBits = std::numeric_limits<StateId>::digits;
+/// The rows of so small a group are mostly in the cache from the enclosing one.
+constexpr std::size_t kMaxCachedRowCount = 4;
+
 /// Returns the least of the `positions` of the symbols on which the rows differ, or their count if there is
 /// none. The compiler vectorizes it.
-std::uint32_t find_first_difference(const StateId* left, const StateId* right,
-                                    std::span<const std::uint32_t> positions) {
+template <std::size_t kExtent>
+HWY_INLINE std::uint32_t find_first_position(const StateId* left, const StateId* right,
+                                             std::span<const std::uint32_t, kExtent> positions) {
   std::uint32_t first = narrow_cast(positions.size());
   for (std::size_t symbol = 0; symbol < positions.size(); ++symbol)
     first = std::min(first, positions[symbol] | -static_cast<std::uint32_t>(left[symbol] == right[symbol]));
   return first;
+}
+
+HWY_INLINE std::uint32_t find_first_difference(const RowOrder& order, const StateId* left,
+                                               const StateId* right) {
+  const std::span<const std::uint32_t> positions = order.get_positions();
+  return positions.size() == kSymbolsPerMask
+             ? find_first_position(left, right, positions.first<kSymbolsPerMask>())
+             : find_first_position(left, right, positions);
+}
+
+HWY_INLINE bool is_row_less(const RowOrder& order, const RowSet& left, std::size_t left_row,
+                            const RowSet& right, std::size_t right_row) {
+  const StateId* left_targets = left.rows.get_row(left_row).data();
+  const StateId* right_targets = right.rows.get_row(right_row).data();
+  const std::uint32_t position = find_first_difference(order, left_targets, right_targets);
+  if (position == order.get_symbols().size()) return left.states[left_row] < right.states[right_row];
+  const std::uint32_t symbol = order.get_symbols()[position];
+  return left_targets[symbol] < right_targets[symbol];
+}
+
+/// Gives each entry of `group` the code of its row. Its low `index_bits` are an offset into `indexes`.
+HWY_FLATTEN void compute_codes(const RowOrder& order, const RowSet& set, const std::uint32_t* indexes,
+                               const StateId* pivot, unsigned index_bits, std::span<DoubleId> group) {
+  constexpr std::size_t kPrefetchDistance = 16;
+  const std::span<const std::uint32_t> symbols = order.get_symbols();
+  const DoubleId index_mask = (DoubleId{1} << index_bits) - 1;
+  const auto get_row = [=](DoubleId entry) { return indexes[static_cast<std::size_t>(entry & index_mask)]; };
+  const bool needs_prefetch = group.size() > kMaxCachedRowCount;
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    if (needs_prefetch)
+      set.rows.prefetch_row(get_row(group[std::min(index + kPrefetchDistance, group.size() - 1)]));
+    const std::uint32_t row = get_row(group[index]);
+    const StateId* targets = set.rows.get_row(row).data();
+    const std::uint32_t position = find_first_difference(order, targets, pivot);
+    DoubleId code = DoubleId{position} << kStateBits;
+    if (position == symbols.size()) {
+      code |= set.states[row];
+    } else {
+      const std::uint32_t symbol = symbols[position];
+      const std::size_t offset =
+          select_value<std::size_t>(targets[symbol] < pivot[symbol], position, 2 * symbols.size() - position);
+      code = DoubleId{offset} << kStateBits | targets[symbol];
+    }
+    group[index] = code << index_bits | (group[index] & index_mask);
+  }
+}
+
+HWY_FLATTEN void search_buckets(const Splitters& splitters, const RowSet& set, std::uint32_t first_row,
+                                std::vector<RowIndexes>& buckets) {
+  const std::uint32_t bound_count = narrow_cast(splitters.bounds.get_row_count());
+  for (std::uint32_t row = first_row, bucket = 0; row < set.get_row_count(); ++row) {
+    const auto is_below = [&](std::uint32_t bound) HWY_ATTR {
+      return is_row_less(splitters.order, set, row, splitters.bounds, bound);
+    };
+    // Sorted rows mostly share the bucket of their predecessor.
+    std::uint32_t count = 0;  // Of the bounds from `bucket` on that may be below the row.
+    if (bucket > 0 && is_below(bucket - 1)) {
+      count = std::exchange(bucket, 0) - 1;
+    } else if (bucket < bound_count && !is_below(bucket)) {
+      count = bound_count - ++bucket;
+    }
+    for (; count > 0; count /= 2)
+      bucket += select_value<std::uint32_t>(is_below(bucket + count / 2), 0, count - count / 2);
+    buckets[bucket].push_back(row);
+  }
 }
 
 /// Sets each target of `majority` to one that two of the `rows` share, or else to that of the last.
@@ -44,12 +113,14 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-HWY_EXPORT(find_first_difference);
+HWY_EXPORT(is_row_less);
+HWY_EXPORT(compute_codes);
+HWY_EXPORT(search_buckets);
 HWY_EXPORT(find_majority);
 
 namespace {
 
-constexpr unsigned kStateBits = std::numeric_limits<StateId>::digits;
+constexpr unsigned kStateBits = HWY_NAMESPACE::kStateBits;
 
 /// Builds a row in which each target is that of some row of a group, so that any group is divided by it.
 class PivotBuilder {
@@ -84,27 +155,6 @@ class PivotBuilder {
 
 }  // namespace
 
-void PackedSize::add_piece(const PackedRows& rows) {
-  constexpr StateCount kStatesPerLine = 16;
-  Buffer<std::uint64_t> lines(rows.patch_targets.size());
-  std::ranges::transform(rows.patch_targets, lines.begin(),
-                         [](StateId target) { return target / kStatesPerLine; });
-  sort_keys(lines);
-  row_count += rows.get_row_count();
-  patch_count += lines.size();
-  line_count += std::unique(lines.begin(), lines.end()) - lines.begin();
-}
-
-bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count,
-                           double min_gain_ratio) {
-  const auto patch_count = static_cast<double>(unsorted.patch_count);
-  const double cost = patch_count + kLineCost * static_cast<double>(unsorted.line_count);
-  const double saved_share =
-      (patch_count - kSortedPatchCost * static_cast<double>(sorted_patch_count)) / patch_count;
-  return saved_share * cost >=
-         min_gain_ratio * kRenumberingCostPerRow * static_cast<double>(unsorted.row_count);
-}
-
 RowOrder::RowOrder(Buffer<std::uint32_t> symbols)
     : symbols_(std::move(symbols)), positions_(symbols_.size()) {
   for (std::uint32_t position = 0; position < symbols_.size(); ++position)
@@ -130,16 +180,10 @@ RowOrder RowOrder::fit_target_counts(std::span<const StateId> target_counts) {
 
 bool RowOrder::is_less(const RowSet& left, std::size_t left_row, const RowSet& right,
                        std::size_t right_row) const {
-  const StateId* left_targets = left.rows.get_row(left_row).data();
-  const StateId* right_targets = right.rows.get_row(right_row).data();
-  const std::uint32_t position =
-      HWY_DYNAMIC_DISPATCH(find_first_difference)(left_targets, right_targets, positions_);
-  if (position == symbols_.size()) return left.states[left_row] < right.states[right_row];
-  return left_targets[symbols_[position]] < right_targets[symbols_[position]];
+  return HWY_DYNAMIC_DISPATCH(is_row_less)(*this, left, left_row, right, right_row);
 }
 
 RowIndexes RowOrder::sort_rows(const RowSet& set, std::span<const std::uint32_t> indexes) const {
-  constexpr std::size_t kPrefetchDistance = 8;
   // An entry is an offset of up to twice the symbol count, a value, and an offset into `indexes`.
   const unsigned index_bits = 8 * sizeof(DoubleId) - kStateBits - get_bit_width(2 * symbols_.size());
   const std::uint64_t index_mask = (std::uint64_t{1} << std::min(index_bits, 32U)) - 1;
@@ -148,14 +192,6 @@ RowIndexes RowOrder::sort_rows(const RowSet& set, std::span<const std::uint32_t>
         fmt::format("cannot sort {} rows, expected at most {}", indexes.size(), index_mask));
   }
   const auto get_row = [&](DoubleId entry) { return indexes[static_cast<std::size_t>(entry & index_mask)]; };
-  const auto compute_code = [&](std::uint32_t row, const StateId* pivot) {
-    const StateId* targets = set.rows.get_row(row).data();
-    const DoubleId position = HWY_DYNAMIC_DISPATCH(find_first_difference)(targets, pivot, positions_);
-    if (position == symbols_.size()) return position << kStateBits | set.states[row];
-    const std::uint32_t symbol = symbols_[static_cast<std::size_t>(position)];
-    const DoubleId offset = targets[symbol] < pivot[symbol] ? position : 2 * symbols_.size() - position;
-    return offset << kStateBits | targets[symbol];
-  };
 
   Buffer<DoubleId> entries(indexes.size());
   std::iota(entries.begin(), entries.end(), 0);
@@ -167,11 +203,7 @@ RowIndexes RowOrder::sort_rows(const RowSet& set, std::span<const std::uint32_t>
     groups.pop_back();
     const StateId* pivot = pivot_builder.build_pivot(
         group.size(), [&](std::size_t index) { return set.rows.get_row(get_row(group[index])).data(); });
-    for (std::size_t index = 0; index < group.size(); ++index) {
-      if (index + kPrefetchDistance < group.size())
-        set.rows.prefetch_row(get_row(group[index + kPrefetchDistance]));
-      group[index] = compute_code(get_row(group[index]), pivot) << index_bits | (group[index] & index_mask);
-    }
+    HWY_DYNAMIC_DISPATCH(compute_codes)(*this, set, indexes.data(), pivot, index_bits, group);
     sort_keys(group);
     for (std::size_t first = 0, end = 0; first < group.size(); first = end) {
       const DoubleId code = group[first] >> index_bits;
@@ -196,14 +228,7 @@ Splitters Splitters::divide_sample(RowOrder order, const RowSet& sample, std::si
 
 std::vector<RowIndexes> Splitters::assign_buckets(const RowSet& set, std::uint32_t first_row) const {
   std::vector<RowIndexes> buckets(get_bucket_count());
-  const RowIndexes bound_rows = list_indexes(bounds.get_row_count());
-  for (std::uint32_t row = first_row, bucket = 0; row < set.get_row_count(); ++row) {
-    const auto is_lower_bound = [&](std::uint32_t bound) { return !order.is_less(set, row, bounds, bound); };
-    // Rows that an uploader has sorted mostly share the bucket of their predecessor.
-    if ((bucket > 0 && !is_lower_bound(bucket - 1)) || (bucket < bound_rows.size() && is_lower_bound(bucket)))
-      bucket = narrow_cast(std::ranges::partition_point(bound_rows, is_lower_bound) - bound_rows.begin());
-    buckets[bucket].push_back(row);
-  }
+  HWY_DYNAMIC_DISPATCH(search_buckets)(*this, set, first_row, buckets);
   return buckets;
 }
 

@@ -8,23 +8,6 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// The gain of sorting an automaton is measured on one in this many of its rows.
-inline constexpr std::uint32_t kSampleSpacing = 64;
-
-/// Sums over the packed pieces of a sample.
-struct PackedSize {
-  void add_piece(const PackedRows& rows);
-
-  std::uint64_t row_count = 0;
-  std::uint64_t patch_count = 0;
-  /// The cache lines of a per-state array that the targets of each piece touch.
-  std::uint64_t line_count = 0;
-};
-
-/// Whether renumbering saves at least `min_gain_ratio` times the work that it costs. See docs/numbering.md.
-bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count,
-                           double min_gain_ratio = 1);
-
 /// Returns a count for each symbol.
 Buffer<StateId> count_distinct_targets(const DenseRows& sample);
 
@@ -45,6 +28,8 @@ class RowOrder {
   static RowOrder fit_target_counts(std::span<const StateId> target_counts);
 
   const Buffer<std::uint32_t>& get_symbols() const { return symbols_; }
+  /// The position of each symbol in get_symbols().
+  const Buffer<std::uint32_t>& get_positions() const { return positions_; }
 
   bool is_less(const RowSet& left, std::size_t left_row, const RowSet& right, std::size_t right_row) const;
 
@@ -54,7 +39,7 @@ class RowOrder {
 
  private:
   Buffer<std::uint32_t> symbols_;
-  Buffer<std::uint32_t> positions_;  ///< Of each symbol in `symbols_`.
+  Buffer<std::uint32_t> positions_;
 };
 
 /// Divides an order into consecutive ranges, its *buckets*.

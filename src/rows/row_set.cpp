@@ -115,7 +115,8 @@ const PackedRowSet& RowSetCodec::decode_piece(const Piece& piece) {
     packed_.states = convert_state_column<StateId>(decode_records(states, piece.row_count * sizeof(StateId)),
                                                    piece.row_count);
   }
-  decode_rows(reader.get_remaining(), shape_.symbol_count, packed_.rows);
+  (validates_patches_ ? decode_rows : decode_validated_rows)(reader.get_remaining(), shape_.symbol_count,
+                                                             packed_.rows);
   if (!is_permuted) packed_.states = list_states(piece.first_state, packed_.rows.get_row_count());
   if (packed_.states.size() != piece.row_count || packed_.rows.get_row_count() != piece.row_count) {
     throw CorruptDataError(

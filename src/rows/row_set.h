@@ -52,6 +52,13 @@ class RowSetCodec {
   explicit RowSetCodec(const Shape& shape, bool compress = true, std::uint32_t window_count = 1)
       : shape_(shape), compress_(compress), window_count_(window_count) {}
 
+  /// For pieces that have passed decode_piece before, or that a codec has packed. See decode_validated_rows.
+  static RowSetCodec make_trusting(const Shape& shape) {
+    RowSetCodec codec(shape);
+    codec.validates_patches_ = false;
+    return codec;
+  }
+
   /// The most `indexes` that one call accepts.
   std::size_t get_max_row_count() const { return std::size_t{1} << get_chunk_bits(shape_); }
 
@@ -74,6 +81,7 @@ class RowSetCodec {
   Shape shape_;
   bool compress_;
   std::uint32_t window_count_;
+  bool validates_patches_ = true;
   PackedRowSet packed_;
   RowSet dense_;
 };

@@ -53,7 +53,7 @@ TEST(RenumberingTest, CommitsWithinEachLongStep) {
     get_engine_operations(placement.get_shape())
         .create_engine()
         ->run_epoch(environment, checkpoint,
-                    {.renumbering_mode = RenumberingMode::kAlways, .batch_record_count = 1000}, sink);
+                    {.renumbering_mode = RenumberingMode::kAlways, .batch_record_count = 250}, sink);
   });
   for (const char* step :
        {"shuffling rows", "sorting rows", "renumbering rows", "restoring rows", "checking rows"}) {

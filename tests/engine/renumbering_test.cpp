@@ -81,7 +81,8 @@ Buffer<std::uint32_t> choose_symbols(const Automaton& input, Rank rank_count, bo
     const Shard shard(communicator, store, placement);
     const std::optional<RowOrder> order = renumber::choose_order(
         {shard, /*batch_row_count=*/20'000 / (rank_count * rank_count), /*batch_state_count=*/1000},
-        PieceRange(shard, stored, /*batch_row_count=*/20'000), is_permuted, RenumberingMode::kAutomatic);
+        PieceRange(shard, stored, /*batch_row_count=*/20'000), is_permuted, RenumberingMode::kAutomatic,
+        [](const Piece&, const RowSet&) {});
     if (order && shard.rank == rank_count - 1) symbols = order->get_symbols();
   });
   return symbols;
@@ -104,6 +105,42 @@ TEST(RenumberingTest, SortsOnlyScatteredSimilarRowsWhateverTheRanksAndTheStorage
     EXPECT_EQ(symbols.size(), is_sorted ? input.shape.symbol_count : 0);
     EXPECT_EQ(choose_symbols(input, 5, /*is_permuted=*/true), symbols);
   }
+}
+
+/// Returns the result of has_scattered_rows.
+bool is_scattered(const Automaton& input, Rank rank_count) {
+  MemoryStore store;
+  const Placement placement(input.shape, rank_count);
+  bool result = false;
+  run_in_process(rank_count, [&](Communicator& communicator) {
+    const Shard shard(communicator, store, placement);
+    DenseRows rows;
+    const bool is_true = renumber::has_scattered_rows(shard, [&](const Chunk& chunk) -> const DenseRows& {
+      return rows = input.rows.copy_rows(chunk.first_state, chunk.state_count);
+    });
+    if (shard.rank == 0) result = is_true;
+  });
+  return result;
+}
+
+// The sample has no more similar rows than one of the workers, so sorting it saves nothing.
+TEST(RenumberingTest, SortsTheStatesOfFewerWorkersThanTheSampleSpacing) {
+  constexpr StateId kWorkerCount = 16;
+  constexpr StateId kWorkerStateCount = 1 << 15;
+  const Automaton native =
+      make_generator({.family = "product", .state_count = kWorkerCount * kWorkerStateCount})
+          ->generate_automaton();
+  const auto get_number = [](StateId state) {
+    const StateId index = state / kWorkerCount;
+    return static_cast<StateId>((state + mix_bits(index)) % kWorkerCount * kWorkerStateCount + index);
+  };
+  Automaton sharded = native;
+  for (StateId state = 0; state < native.shape.state_count; ++state)
+    std::ranges::transform(native.rows.get_row(state), sharded.rows.get_row(get_number(state)).begin(),
+                           get_number);
+  EXPECT_FALSE(is_scattered(native, 3));
+  EXPECT_TRUE(is_scattered(sharded, 3));
+  EXPECT_FALSE(choose_symbols(sharded, 2, /*is_permuted=*/false).empty());
 }
 
 TEST(RenumberingTest, ReadsACompactInputOnce) {

@@ -66,7 +66,7 @@ def write_shuffled_layers(path, layer_count, width=3):
 
 
 def write_scattered_groups(path, state_count=1 << 22, symbol_count=24, group_size=1 << 18,
-                           family_count=1 << 13):
+                           family_count=1 << 15):
     """Each group of states has its own families of similar rows, so only the uploader's sample finds them."""
     generator, row_head = random.Random(1), struct.Struct("<3I")
     with path.open("wb") as file:

@@ -140,9 +140,36 @@ TEST(AdmissionTest, RequiresDiskForTheScratchFilesOfAnOrderedCopy) {
   constexpr std::uint64_t kStateCount = 30'000'000;
   InputStatistics input{{kStateCount, 64}, 3 * kStateCount, 12 * kStateCount, /*is_permuted=*/true};
   EXPECT_NO_THROW(admit_job(estimate_resources(input), make_view(1), 8 * kGibibyte));
-  input.extra_patch_count = 12 * kStateCount;  // A copy may then have 23 patches a row.
+  input.extra_patch_count = 12 * kStateCount;  // A copy may then have 27 patches a row.
   EXPECT_THROW(admit_job(estimate_resources(input), make_view(1), 16 * kGibibyte), JobRefusedError);
-  EXPECT_NO_THROW(admit_job(estimate_resources(input), make_view(1), 24 * kGibibyte));
+  EXPECT_NO_THROW(admit_job(estimate_resources(input), make_view(1), 28 * kGibibyte));
+}
+
+TEST(AdmissionTest, AdmitsTwoBillionStatesOfARuleSetOnSixteenMachines) {
+  const std::uint64_t state_count = kLargeShape.state_count;
+  const ResourceEstimate estimate = estimate_resources({kLargeShape, 3 * state_count, 7 * state_count});
+  EXPECT_NO_THROW(admit_job(estimate, make_view(16), kGibibyte * 16 * 21));
+  EXPECT_THROW(admit_job(estimate, make_view(16), kGibibyte * 16 * 15), JobRefusedError);
+}
+
+TEST(AdmissionTest, ExpectsAScatteredInputToLosePatchesOnlyIfASampleGainsSome) {
+  const std::uint64_t state_count = kLargeShape.state_count;
+  for (const bool is_permuted : {false, true}) {
+    InputStatistics input{kLargeShape, 13 * state_count, 45 * state_count, is_permuted};
+    input.extra_patch_count = 20 * state_count;
+    EXPECT_LE(estimate_resources(input).memory_bytes, 60 * state_count);
+    EXPECT_NO_THROW(admit_job(estimate_resources(input), make_view(400), kGibibyte * 400 * 4));
+    input.extra_patch_count = state_count / 2;
+    EXPECT_GE(estimate_resources(input).memory_bytes, 100 * state_count);
+  }
+}
+
+TEST(AdmissionTest, SetsNoDiskAsideForAnOutageThatLeavesTooLittleMemory) {
+  const auto get_node_bytes = [](std::uint64_t memory_bytes) {
+    return get_required_disk({memory_bytes, kGibibyte}, make_view(10)).get_bytes_per_node(10, 10);
+  };
+  EXPECT_EQ(get_node_bytes(kGibibyte), get_fragment_bytes_per_node(kGibibyte, 10, 6));
+  EXPECT_EQ(get_node_bytes(60 * kGibibyte), get_fragment_bytes_per_node(kGibibyte, 10, 9));
 }
 
 TEST(AdmissionTest, ChargesIndexRoundsToAMediumInputThatMayBeScattered) {

@@ -48,7 +48,7 @@ std::size_t count_surviving_nodes(std::size_t node_count) {
 }
 
 std::uint64_t DiskDemand::get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const {
-  usable_count = std::min(usable_count, count_surviving_nodes(node_count));
+  usable_count = std::min(usable_count, std::max(count_surviving_nodes(node_count), min_node_count));
   const auto get_share_bytes = [&](std::uint64_t segment_bytes, std::uint64_t file_bytes,
                                    std::size_t writer_count) {
     return get_fragment_bytes_per_node(segment_bytes, node_count, writer_count) + file_bytes / writer_count;

@@ -137,8 +137,9 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
   specification.memory_bytes = estimate.memory_bytes;
   specification.in_memory_bytes = estimate.in_memory_bytes;
   specification.storage_bytes = estimate.storage_bytes;
-  specification.extra_storage_bytes = estimate.extra_storage_bytes;
-  specification.scratch_bytes = get_required_disk(estimate, *view).scratch_bytes;
+  const DiskDemand disk = get_required_disk(estimate, *view);
+  specification.extra_storage_bytes = disk.extra_stored_bytes;
+  specification.scratch_bytes = disk.scratch_bytes;
   specification.initial_checkpoint = write_input_manifest(*store, input);
   return specification;
 }
