@@ -10,10 +10,12 @@
 #include "base/record_codec.h"
 #include "bench/support/run_tool.h"
 #include "bench/traffic/heap_meter.h"
+#include "bench/traffic/numberings.h"
 #include "collective/in_process.h"
 #include "engine/engine.h"
 #include "engine/resources.h"
 #include "rows/input_segments.h"
+#include "rows/stored_automaton.h"
 
 namespace dfamin {
 namespace {
@@ -140,7 +142,19 @@ struct Arguments {
   std::uint64_t memory_bytes_per_state = 0;  ///< 0 for no limit.
   std::string scratch_directory;
   IdWidth min_id_width = IdWidth::k32;
+  std::uint64_t worker_count = 0;  ///< 0 keeps the numbering.
+  bool sorts_within_ranks = false;
 };
+
+std::vector<Part> open_input(const Arguments& arguments) {
+  std::vector<Part> parts = open_parts(arguments.paths);
+  if (arguments.worker_count == 0) return parts;
+  Automaton automaton = shard_states(load_parts(parts, {2}), arguments.worker_count);
+  if (arguments.sorts_within_ranks) automaton = sort_within_ranks(std::move(automaton), arguments.rank_count);
+  return {{.shape = automaton.shape,
+           .range = {0, automaton.shape.state_count},
+           .rows = std::make_shared<DenseRows>(std::move(automaton.rows))}};
+}
 
 /// Unlike store_parts, sorts scattered rows as an uploader does.
 StoredInput upload_parts(SegmentStore& store, std::span<const Part> parts, const ReadOptions& options) {
@@ -160,12 +174,13 @@ StoredInput upload_parts(SegmentStore& store, std::span<const Part> parts, const
 nlohmann::json measure_job(const Arguments& arguments) {
   const Rank rank_count = arguments.rank_count;
   MemoryStore store(/*is_remote=*/true);
-  const std::vector<Part> parts = open_parts(arguments.paths);
+  std::vector<Part> parts = open_input(arguments);
   const StoredInput input =
       arguments.sort_memory_mib == 0
           ? store_parts(store, parts, {rank_count})
           : upload_parts(store, parts,
                          {.thread_count = rank_count, .sort_memory_bytes = arguments.sort_memory_mib << 20});
+  parts.clear();
   const Placement placement(input.automaton.shape, rank_count);
   std::vector<CountingRank::TrafficLog> logs(rank_count);
   RefineOptions options = arguments.options;
@@ -235,6 +250,14 @@ int run_command(int argc, char** argv) {
   app.add_option("--sort-memory-mib", arguments.sort_memory_mib,
                  "Sorts scattered rows in windows of this size, as an uploader");
   app.add_option("--id-bits", arguments.min_id_width, "32 or 64")->check(CLI::IsMember({"32", "64"}));
+  app.add_option("--workers", arguments.worker_count,
+                 "First deals the states to this many workers by a hash");
+  app.add_flag("--sort-within-ranks", arguments.sorts_within_ranks, "Then sorts the states of each rank");
+  const std::map<std::string, RenumberingMode> renumbering_modes{{"auto", RenumberingMode::kAutomatic},
+                                                                 {"always", RenumberingMode::kAlways},
+                                                                 {"never", RenumberingMode::kNever}};
+  app.add_option("--renumbering", arguments.options.renumbering_mode, "Renumbering mode")
+      ->transform(CLI::CheckedTransformer(renumbering_modes));
   app.add_flag("--by-round", arguments.lists_rounds, "List the steps of each round");
   CLI::Option* scratch_option =
       app.add_option("--scratch", arguments.scratch_directory, "Gets the subdirectory traffic-scratch");
