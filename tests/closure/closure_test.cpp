@@ -116,7 +116,8 @@ struct Outcome {
   Buffer<std::uint8_t> weight_exponents;
 };
 
-/// Compares the closures from `first_step` on with solve_naively.
+/// Compares the closures from `first_step` on with solve_naively. Unless that is 0, the regions are restored
+/// from their records, as after a recovery.
 Outcome check_closures(const Automaton& input, const RegionOptions& options, Rank rank_count,
                        const RankMemory& memory = {}, unsigned first_step = 0) {
   constexpr unsigned kStepCount = 5;
@@ -124,7 +125,11 @@ Outcome check_closures(const Automaton& input, const RegionOptions& options, Ran
   Outcome outcome{Buffer<Radius>(state_count), Buffer<std::uint8_t>(state_count)};
   std::vector solutions(kStepCount, Buffer<ClosureValue>(state_count));
   const auto run_rank = [&](const Shard& shard, const SweepGraph& graph) {
-    Regions regions(shard, graph, options);
+    Regions built(shard, graph, options);
+    Regions regions = first_step == 0
+                          ? std::move(built)
+                          : Regions(shard, graph, options, Buffer<std::uint32_t>(built.get_region_weights()),
+                                    built.list_records());
     for (LocalIndex index{}; index < shard.local_state_count; ++index) {
       outcome.radii[shard.get_state(index)] = regions.get_radii()[index];
       outcome.weight_exponents[shard.get_state(index)] = regions.get_weight_exponents()[index];
@@ -245,6 +250,13 @@ TEST(RegionsTest, SpillsRegionsOnlyIfMemoryIsShort) {
   check_closures(input, {.min_buffer_bytes = 0}, 2,
                  {.budget_bytes = 1 << 10, .scratch_space = &scratch_space});
   EXPECT_TRUE(has_region_file);
+}
+
+TEST(RegionsTest, RefusesARecordWithoutARegion) {
+  const auto run_rank = [](const Shard& shard, const SweepGraph& graph) {
+    Regions(shard, graph, {}, {1, 1}, Buffer<RegionRecord>(shard.local_state_count, {.region_number = 3}));
+  };
+  EXPECT_THROW(run_on_swept_ranks(make_cycle(10), 1, run_rank), CorruptDataError);
 }
 
 TEST(RegionsTest, RefusesASourceBeyondItsRadius) {

@@ -156,6 +156,7 @@ TEST(SweepRounds, MinimizeAutomataWithLargeChunks) {
 TEST(SweepRounds, NumberEquallyInBothWidthsAndAfterCrashes) {
   std::uint64_t resumed_sweep_count = 0;
   std::uint64_t resumed_index_count = 0;
+  std::uint64_t stored_regions_count = 0;
   for_each_seed(kCaseCount / 4, [&](RandomEngine& random) {
     const Automaton input = make_any_automaton(random);
     const RefineOptions options =
@@ -171,6 +172,7 @@ TEST(SweepRounds, NumberEquallyInBothWidthsAndAfterCrashes) {
       const Checkpoint& checkpoint = job.get_checkpoint();
       if (checkpoint.progress.phase == Phase::kRounds) {
         resumed_sweep_count += checkpoint.progress.round < checkpoint.sweep_schedule.first_index_round;
+        stored_regions_count += !checkpoint.regions.states.empty();
         resumed_index_count += has_index_rounds(checkpoint);
       }
       job.change_membership();
@@ -181,6 +183,7 @@ TEST(SweepRounds, NumberEquallyInBothWidthsAndAfterCrashes) {
     EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
   });
   EXPECT_GT(resumed_sweep_count, kCaseCount / 20);
+  EXPECT_GT(stored_regions_count, kCaseCount / 40);
   EXPECT_GT(resumed_index_count, kCaseCount / 200);
 }
 

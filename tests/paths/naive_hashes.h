@@ -17,7 +17,7 @@ inline std::uint64_t evaluate_hash_equation(std::uint64_t addend, std::uint64_t 
 inline const std::vector<PathLimits> kTestedLimits{
     {.slice_size = 1U << 20, .max_doubled_count = 1U << 20},
     {.slice_size = 1U << 20, .max_doubled_count = 1U << 20, .max_gathered_count = 1U << 20},
-    {.slice_size = 1500, .max_doubled_count = 1000, .max_forwarded_count = 1},
-    {.slice_size = 1U << 20, .max_doubled_count = 1}};
+    {.slice_size = 1500, .max_doubled_count = 1000, .max_gathered_count = 40, .max_forwarded_count = 1},
+    {.slice_size = 1U << 20, .max_doubled_count = 1, .is_memory_short = true}};
 
 }  // namespace dfamin

@@ -60,7 +60,7 @@ HashResult run_hash(const Automaton& input, const std::vector<PathLane>& lanes, 
   HashResult result;
   std::mutex mutex;
   run_on_swept_ranks(input, rank_count, [&](const Shard& shard, const SweepGraph& graph) {
-    const SweepStates states = make_states(shard, graph);
+    SweepStates states = make_states(shard, graph);
     const PathHash hash(shard, graph, states, lanes);
     const Buffer<std::uint64_t> terms =
         hash.compute_terms(limits, [&](std::uint32_t lane, LocalIndex index, std::uint64_t value) {

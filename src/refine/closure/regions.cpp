@@ -21,18 +21,23 @@ RegionForest build_region_forest(const Shard& shard, const SweepGraph& graph, co
   shard.report_step({"finding cold states"});
   ColdStates states = find_cold_states(shard, graph, options, scope);
   shard.report_step({"finding trees"});
-  RegionForest forest{std::move(states.edge_counts), std::move(states.weight_exponents)};
+  RegionForest forest{.weight_exponents = std::move(states.weight_exponents)};
+  Buffer<TreePosition> positions;
   if (scope == ParentScope::kRegions) {
-    forest.positions = find_tree_positions(shard, std::move(states.parents));
-    return forest;
+    positions = find_tree_positions(shard, std::move(states.parents));
+  } else {
+    const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+    if (start.rank == shard.rank) states.degree_widths[start.index] = RootLink::kMaxPriority;
+    NestedPositions nested =
+        find_nested_positions(shard, states.parents, states.is_root, std::move(states.degree_widths),
+                              PathLimits::choose_limits(shard));
+    positions = std::move(nested.inner);
+    forest.spanning_forest = {std::move(states.parents), std::move(nested.outer)};
   }
-  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
-  if (start.rank == shard.rank) states.degree_widths[start.index] = RootLink::kMaxPriority;
-  NestedPositions positions =
-      find_nested_positions(shard, states.parents, states.is_root, std::move(states.degree_widths),
-                            PathLimits::choose_limits(shard));
-  forest.positions = std::move(positions.inner);
-  forest.spanning_forest = {std::move(states.parents), std::move(positions.outer)};
+  shard.report_step({"cutting regions"});
+  const RegionCuts cuts(shard, positions, states.edge_counts, options);
+  forest.region_weights.append(cuts.get_weights());
+  forest.regions = cuts.find_regions(positions, states.edge_counts);
   return forest;
 }
 
@@ -41,13 +46,9 @@ Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOption
 
 Regions::Regions(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
                  RegionForest forest)
-    : weight_exponents_(std::move(forest.weight_exponents)) {
-  shard.report_step({"cutting regions"});
-  const RegionCuts cuts(shard, forest.positions, forest.edge_counts, options);
-  region_weights_.append(cuts.get_weights());
-  Buffer<RegionId> regions =
-      cuts.find_regions(std::exchange(forest.positions, {}), std::exchange(forest.edge_counts, {}));
-  build_index(shard, graph, options, std::move(regions));
+    : region_weights_(std::move(forest.region_weights)),
+      weight_exponents_(std::move(forest.weight_exponents)) {
+  build_index(shard, graph, options, std::move(forest.regions));
   shard.report_step({"computing radii"});
   radii_ = compute_radii(*index_);
 }

@@ -24,11 +24,11 @@ struct SpanningForest {
   Buffer<TreePosition> positions;
 };
 
-/// The arrays are by LocalIndex. See ColdStates.
+/// The forest of the cold states, cut into regions.
 struct RegionForest {
-  Buffer<std::uint8_t> edge_counts;
-  Buffer<std::uint8_t> weight_exponents;
-  Buffer<TreePosition> positions;
+  Buffer<std::uint32_t> region_weights;   ///< See RegionCuts::get_weights.
+  Buffer<std::uint32_t> regions;          ///< By LocalIndex: the RegionId.
+  Buffer<std::uint8_t> weight_exponents;  ///< By LocalIndex.
   SpanningForest spanning_forest;  ///< Empty with ParentScope::kRegions. Nothing else depends on the scope.
 };
 

@@ -80,7 +80,7 @@ template <PathLink Link>
 std::uint64_t contract_links(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links,
                              std::predicate<LocalIndex, StateId> auto continues) {
   enum Counter { kLookupCount, kHasMore, kLoad };
-  const std::size_t capacity = std::min(limits.slice_size, links.size());
+  const std::size_t capacity = std::min(limits.get_slice_size(sizeof(Link)), links.size());
   Buffer<LocalIndex> indexes(capacity);
   Buffer<StateId> nodes(capacity);
   std::size_t total_count = 0;

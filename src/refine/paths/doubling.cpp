@@ -10,6 +10,7 @@ void LinkSubscribers::receive_requests(const LookupPlan& plan) {
       exchange_records(shard_.communicator, indexes_, {.summary = {plan.get_requested_keys().size()}});
   indexes_ = std::move(delivery.messages);
   total_count_ = sum_summaries(delivery.summaries, kSubscriptionCount);
+  is_gather_due_ = total_count_ != 0 && total_count_ <= limits_.max_gathered_count;
 }
 
 void LinkSubscribers::receive_forwarded(Outbox<ForwardedSubscription> messages,

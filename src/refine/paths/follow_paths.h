@@ -48,7 +48,11 @@ void follow_paths_in_place(const NodeLayout& layout, const PathLimits& limits, B
 template <PathLink Link>
 void follow_few_paths(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links) {
   follow_local_paths(layout, links);
-  if constexpr (CyclicPathLink<Link>) {
+  if (layout.get_node_count() <= limits.max_gathered_count) {
+    Buffer<LocalIndex> indexes(links.size());
+    for (LocalIndex index{}; index < indexes.size(); ++index) indexes[index] = index;
+    follow_gathered_paths(layout, indexes, links);
+  } else if constexpr (CyclicPathLink<Link>) {
     Buffer<CycleLink<Link>> cycle_links(links.size());
     for (LocalIndex index{}; index < links.size(); ++index)
       cycle_links[index] = CycleLink<Link>::wrap_link(layout.get_node(index), links[index]);

@@ -2,6 +2,7 @@
 
 #include "refine/paths/follow_paths.h"
 #include "refine/paths/root_link.h"
+#include "refine/paths/spilled_buffers.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -52,32 +53,68 @@ AncestorLink make_link(StateId state, StateId parent) {
                             : AncestorLink{parent, 1, PathEnd::kUnknown};
 }
 
-/// Collective. Resets each of `links` that ends in a cycle, and makes the smallest state of a cycle a root.
+/// Collective. Makes the smallest state of each cycle a root, and repeats the `links` that end in a cycle.
+/// All ranks together have `link_count` of those.
 void cut_cycles(const NodeLayout& layout, const PathLimits& limits, std::span<const StateId> parents,
-                Buffer<AncestorLink>& links) {
+                std::uint64_t link_count, Buffer<AncestorLink>& links) {
+  const bool is_gathered = link_count <= limits.max_gathered_count;
+  Buffer<LocalIndex> indexes;
   Buffer<MinimumLink> minimums(links.size());
-  for (LocalIndex index{}; index < links.size(); ++index)
-    minimums[index] = {links[index].end == PathEnd::kCycle ? parents[index] : kNoState,
-                       layout.get_node(index)};
-  follow_paths(layout, limits, minimums);
+  for (LocalIndex index{}; index < links.size(); ++index) {
+    const bool has_cycle = links[index].end == PathEnd::kCycle;
+    minimums[index] = {has_cycle ? parents[index] : kNoState, layout.get_node(index)};
+    if (has_cycle && is_gathered) indexes.push_back(index);
+  }
+  const auto finish_links = [&](auto& open_links) {
+    is_gathered ? follow_gathered_paths(layout, indexes, open_links)
+                : follow_paths(layout, limits, open_links);
+  };
+  run_with_spilled_buffers(
+      layout.get_shard(), limits.is_memory_short, [&] { finish_links(minimums); }, links);
   for (LocalIndex index{}; index < links.size(); ++index) {
     const StateId state = layout.get_node(index);
     if (links[index].end == PathEnd::kCycle)
       links[index] = make_link(state, minimums[index].minimum == state ? kNoState : parents[index]);
   }
+  minimums = {};
+  finish_links(links);
 }
 
 /// Collective. Requires that all `links` are final.
 Buffer<TreePosition> list_positions(const NodeLayout& layout, const PathLimits& limits,
                                     std::span<const StateId> parents, Buffer<AncestorLink> links) {
-  const bool has_cycle = std::ranges::find(links, PathEnd::kCycle, &AncestorLink::end) != links.end();
-  if (is_true_on_any_rank(layout.get_shard().communicator, has_cycle)) {
-    cut_cycles(layout, limits, parents, links);
-    follow_paths(layout, limits, links);
-  }
+  const std::uint64_t local_count = std::ranges::count(links, PathEnd::kCycle, &AncestorLink::end);
+  const std::uint64_t cycle_link_count =
+      sum_summaries(exchange_summaries(layout.get_shard().communicator, {local_count}), 0);
+  if (cycle_link_count != 0) cut_cycles(layout, limits, parents, cycle_link_count, links);
   Buffer<TreePosition> positions(links.size());
   for (LocalIndex index{}; index < links.size(); ++index)
     positions[index] = {links[index].next, links[index].length};
+  return positions;
+}
+
+/// Collective. Like find_nested_positions, for one forest after the other.
+NestedPositions find_positions_separately(const Shard& shard, Buffer<StateId>& parents,
+                                          const Bitmap& is_inner_root, Buffer<std::uint8_t> priorities,
+                                          const PathLimits& limits) {
+  Buffer<RootLink> links(parents.size());
+  for (LocalIndex index{}; index < links.size(); ++index)
+    links[index] = {parents[index], 1, shard.get_state(index), priorities[index], 0};
+  priorities = {};
+  run_with_spilled_buffers(
+      shard, limits.is_memory_short, [&] { follow_paths(NodeLayout(shard), limits, links); }, parents);
+  NestedPositions positions{.outer = Buffer<TreePosition>(links.size())};
+  std::ranges::transform(links, positions.outer.begin(), [](const RootLink& link) {
+    return TreePosition{link.root, link.distance};
+  });
+  links = {};
+  Buffer<StateId> inner_parents(parents.size());
+  for (std::size_t index = 0; index < parents.size(); ++index)
+    inner_parents[index] = is_inner_root.test_bit(index) ? kNoState : parents[index];
+  run_with_spilled_buffers(
+      shard, limits.is_memory_short,
+      [&] { positions.inner = find_tree_positions(shard, std::move(inner_parents), limits); }, parents,
+      positions.outer);
   return positions;
 }
 
@@ -93,9 +130,11 @@ Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> par
   return list_positions(layout, limits, parents, std::move(links));
 }
 
-NestedPositions find_nested_positions(const Shard& shard, std::span<const StateId> parents,
+NestedPositions find_nested_positions(const Shard& shard, Buffer<StateId>& parents,
                                       const Bitmap& is_inner_root, Buffer<std::uint8_t> priorities,
                                       const PathLimits& limits) {
+  if (is_true_on_any_rank(shard.communicator, limits.is_memory_short))
+    return find_positions_separately(shard, parents, is_inner_root, std::move(priorities), limits);
   const NodeLayout layout(shard);
   Buffer<NestedLink> links(parents.size());
   for (LocalIndex index{}; index < links.size(); ++index) {

@@ -25,9 +25,10 @@ struct NestedPositions {
   Buffer<TreePosition> outer;  ///< The root is the ancestor of highest priority; see RootLink.
 };
 
-/// Collective. Finds both forests in the exchanges of one, and takes 44 bytes a state. All arrays are by
-/// LocalIndex. Requires that each state without a parent is an inner root.
-NestedPositions find_nested_positions(const Shard& shard, std::span<const StateId> parents,
+/// Collective. Finds both forests in the exchanges of one, and takes 44 bytes a state; or one after the
+/// other, in 20, if any rank is short of memory. All arrays are by LocalIndex, and `parents` keeps its
+/// elements. Requires that each state without a parent is an inner root.
+NestedPositions find_nested_positions(const Shard& shard, Buffer<StateId>& parents,
                                       const Bitmap& is_inner_root, Buffer<std::uint8_t> priorities,
                                       const PathLimits& limits);
 

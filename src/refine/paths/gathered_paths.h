@@ -1,11 +1,12 @@
 #pragma once
 
+#include "base/sort.h"
 #include "refine/paths/contraction.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Collective: two exchanges. One rank makes the links of the `indexes` of all ranks final. Requires a layout
-/// whose IDs ascend with the ranks, ascending `indexes`, and that their links lead only to such nodes.
+/// Collective: two exchanges. One rank makes the links of the `indexes` of all ranks final. Requires that
+/// their links lead only to such nodes.
 template <PathLink Link>
 void follow_gathered_paths(const NodeLayout& layout, std::span<const LocalIndex> indexes,
                            Buffer<Link>& links) {
@@ -19,19 +20,21 @@ void follow_gathered_paths(const NodeLayout& layout, std::span<const LocalIndex>
   for (const LocalIndex index : indexes) outbox[solver].push_back({layout.get_node(index), links[index]});
   outbox = exchange_records(shard.communicator, outbox).messages;
 
-  Buffer<StateId> nodes;
+  Buffer<SortKey<StateId, std::uint32_t>> nodes;  // With their offsets in `gathered`.
   Buffer<Link> gathered;
   std::vector<std::size_t> offsets{0};
   for (Buffer<NodeLink>& message : outbox) {
     for (const NodeLink& entry : std::exchange(message, {})) {
-      nodes.push_back(to_id(entry.node));
+      nodes.push_back({to_id(entry.node), narrow_cast(gathered.size())});
       gathered.push_back(entry.link);
     }
     offsets.push_back(nodes.size());
   }
+  sort_keys(nodes);
   for (Link& link : gathered) {
     if (!link.is_final())
-      link.next = to_id(std::ranges::lower_bound(nodes, StateId{link.next}) - nodes.begin());
+      link.next =
+          StateId{std::ranges::lower_bound(nodes, SortKey<StateId, std::uint32_t>(link.next, 0))->get_low()};
   }
   std::vector<StateId> first_nodes(shard.rank_count + 1, 0);
   std::fill(first_nodes.begin() + solver + 1, first_nodes.end(), to_id(nodes.size()));

@@ -39,6 +39,11 @@ class NodeLayout {
     return {rank, LocalIndex(node - first_nodes_[rank])};
   }
 
+  /// Of all ranks.
+  StateCount get_node_count() const {
+    return first_nodes_.empty() ? shard_.shape.state_count : first_nodes_.back();
+  }
+
   auto get_locator() const {
     return [this](StateId node) { return locate_node(node); };
   }
@@ -52,7 +57,8 @@ class NodeLayout {
 struct PathLimits {
   /// `batch_record_count` is that of RefineOptions.
   static PathLimits choose_limits(const Shard& shard, std::size_t batch_record_count = UINT32_MAX) {
-    constexpr std::uint64_t kResidentBytesPerState = 52;
+    constexpr std::uint64_t kResidentBytesPerState = 28 + 6 * sizeof(StateId);
+    constexpr std::uint64_t kAmpleBytesPerState = 24 + 12 * sizeof(StateId);
     constexpr std::uint64_t kBytesPerLookup = 80;
     constexpr std::uint64_t kMaxGatheredCount = 1U << 18;  // About as slow as an exchange.
     // The smallest batch of a job has a 40th of the states, and a 16th of the nodes are sampled.
@@ -61,10 +67,18 @@ struct PathLimits {
     const std::size_t min_count = shard.local_state_count / 8 + kMinCount;
     const std::size_t spare_count =
         shard.memory.get_spare_bytes(kResidentBytesPerState * shard.local_state_count) / kBytesPerLookup;
-    return {std::min(std::max(spare_count, min_count), batch_record_count),
-            std::min(min_count, kDoubledBatchCount * batch_record_count),
-            std::min<std::uint64_t>(shard.shape.state_count / shard.rank_count / 8 + kMinCount,
-                                    kMaxGatheredCount)};
+    return {
+        .slice_size = std::min(std::max(spare_count, min_count), batch_record_count),
+        .max_doubled_count = std::min(min_count, kDoubledBatchCount * batch_record_count),
+        .max_gathered_count = std::min<std::uint64_t>(
+            shard.shape.state_count / shard.rank_count / 8 + kMinCount, kMaxGatheredCount),
+        .is_memory_short = shard.memory.get_spare_bytes(kAmpleBytesPerState * shard.local_state_count) == 0};
+  }
+
+  /// Returns the lookups of links of `link_size` bytes in one exchange.
+  std::size_t get_slice_size(std::size_t link_size) const {
+    constexpr std::size_t kMaxSmallLinkSize = 20;
+    return (slice_size * kMaxSmallLinkSize - 1) / std::max(link_size, kMaxSmallLinkSize) + 1;
   }
 
   /// Returns the least multiple of `max_doubled_count` that is not below `node_count`.
@@ -72,12 +86,14 @@ struct PathLimits {
     return (node_count + max_doubled_count - 1) / max_doubled_count;
   }
 
-  std::size_t slice_size;         ///< The lookups in one exchange.
+  std::size_t slice_size;         ///< See get_slice_size.
   std::size_t max_doubled_count;  ///< The nodes in double_links.
   /// One rank finishes up to this many nodes of double_links. Equal on all ranks.
   std::uint64_t max_gathered_count = 0;
   /// No rank gets more forwarded subscriptions in a step of double_links than this, or 4 times the mean.
   std::uint64_t max_forwarded_count = 1U << 20;
+  /// Whether a large link for each state fits only if other arrays are in scratch files.
+  bool is_memory_short = false;
 };
 
 inline std::uint64_t find_max_summary(std::span<const Summary> summaries, std::size_t index) {

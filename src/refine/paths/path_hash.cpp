@@ -1,15 +1,33 @@
 #include "refine/paths/path_hash.h"
 
 #include "refine/paths/follow_paths.h"
+#include "refine/paths/spilled_buffers.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+
+namespace {
+
+/// Collective. Makes the `links` of the `nodes` final.
+void follow_node_paths(const TargetNodes& nodes, const PathLimits& limits, Buffer<HashLink>& links) {
+  // Up to this load, the nodes often lead to few others without a contraction.
+  constexpr std::uint64_t kMaxDirectLoad = 3;
+  const NodeLayout& layout = nodes.get_layout();
+  if (nodes.get_load() <= 1) return follow_few_paths(layout, limits, links);
+  if (nodes.get_load() <= kMaxDirectLoad) {
+    if (try_follow_target_paths(layout, limits, links)) return;
+  } else if (is_true_on_any_rank(layout.get_shard().communicator, limits.is_memory_short)) {
+    return follow_paths_in_place(layout, limits, links, [] {});
+  }
+  follow_paths(layout, limits, links);
+}
+
+}  // namespace
 
 /// Calls `visit(index, target)` for each state without kIsAlone.
 void PathHash::for_each_active_target(std::size_t lane, auto visit) const {
   for (const Chunk& chunk : shard_.chunks) {
     const std::span flags(&states_.flags[chunk.first_index], chunk.state_count);
-    if (std::ranges::all_of(flags, [](std::uint8_t flag_set) { return (flag_set & kIsAlone) != 0; }))
-      continue;
+    if (are_zeros(0, flags.size(), [&](std::size_t row) { return ~flags[row] & kIsAlone; })) continue;
     const std::span<const Slot> targets = find_targets(chunk, lane);
     for (RowOffset row = 0; row < flags.size(); ++row) {
       if ((flags[row] & kIsAlone) == 0) visit(chunk.first_index.add_offset(row), targets[row]);
@@ -42,7 +60,7 @@ void PathHash::cache_targets() {
   }
 }
 
-PathHash::PathHash(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
+PathHash::PathHash(const Shard& shard, const SweepGraph& graph, SweepStates& states,
                    std::vector<PathLane> lanes)
     : shard_(shard),
       graph_(graph),
@@ -121,31 +139,64 @@ Buffer<HashLink> PathHash::make_links(TargetNodes& nodes) const {
   return links;
 }
 
-/// Collective. Returns the value of each request.
-Buffer<std::uint64_t> PathHash::fetch_values(const PathLimits& limits, ValueVisitor visit_value) const {
-  TargetNodes nodes(shard_, limits, request_targets(), shard_.local_state_count, narrow_cast(lanes_.size()));
+/// Collective. Returns the value of each of the `nodes` of this rank.
+Buffer<std::uint64_t> PathHash::solve_nodes(TargetNodes& nodes, const PathLimits& limits, bool spills) const {
   Buffer<HashLink> links = make_links(nodes);
-  // Up to this load, the nodes often lead to few others without a contraction.
-  constexpr std::uint64_t kMaxDirectLoad = 3;
-  if (nodes.get_load() <= 1) {
-    follow_few_paths(nodes.get_layout(), limits, links);
-  } else if (nodes.get_load() > kMaxDirectLoad ||
-             !try_follow_target_paths(nodes.get_layout(), limits, links)) {
-    follow_paths(nodes.get_layout(), limits, links);
-  }
   Buffer<std::uint64_t> values;
-  values.reserve(links.size());
-  for (const HashLink& link : std::exchange(links, {})) values.push_back(link.sum);
-  const std::uint64_t* value = values.data();
-  for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
-    nodes.for_each_node(lane, 0, shard_.local_state_count,
-                        [&](LocalIndex index) { visit_value(lane, index, *value++); });
-  }
-  return nodes.deliver_values<std::uint64_t>(values);
+  const auto compute_values = [&] {
+    follow_node_paths(nodes, limits, links);
+    values.reserve(links.size());
+    for (const HashLink& link : links) values.push_back(link.sum);
+    links = {};
+  };
+  run_with_spilled_buffers(shard_, spills, compute_values, states_.child_indexes);
+  return values;
+}
+
+/// Collective. Returns the value of each request.
+Buffer<std::uint64_t> PathHash::fetch_values(const PathLimits& limits, bool spills,
+                                             ValueVisitor visit_value) const {
+  std::optional<TargetNodes> nodes;
+  Buffer<std::uint64_t> node_values;
+  Buffer<std::uint64_t> results;
+  const auto solve_requests = [&] {
+    nodes.emplace(shard_, limits, request_targets(), shard_.local_state_count, narrow_cast(lanes_.size()));
+    nodes->run_with_spilled_requests(spills, [&] { node_values = solve_nodes(*nodes, limits, spills); });
+    results = nodes->deliver_values<std::uint64_t>(node_values);
+  };
+  run_with_spilled_buffers(shard_, spills, solve_requests, states_.blocks);
+  const auto visit_values = [&] {
+    const std::uint64_t* value = node_values.data();
+    for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
+      nodes->for_each_node(lane, 0, shard_.local_state_count,
+                           [&](LocalIndex index) { visit_value(lane, index, *value++); });
+    }
+    node_values = {};
+  };
+  run_with_spilled_buffers(shard_, spills, visit_values, results);
+  return results;
 }
 
 Buffer<std::uint64_t> PathHash::compute_terms(const PathLimits& limits, ValueVisitor visit_value) const {
-  Buffer<std::uint64_t> values = fetch_values(limits, visit_value);
+  const bool spills = limits.is_memory_short && count_requests() > limits.max_doubled_count;
+  if (!spills) return sum_lanes(fetch_values(limits, spills, visit_value));
+  // No step reads the child indexes of the ghosts.
+  Buffer<ChildIndex> slot_child_indexes(
+      std::span<const ChildIndex>(states_.child_indexes).first(shard_.local_state_count));
+  slot_child_indexes.swap(states_.child_indexes);
+  Buffer<std::uint64_t> terms;
+  const auto compute_spilled_terms = [&] {
+    Buffer<std::uint64_t> values = fetch_values(limits, spills, visit_value);
+    states_.child_indexes = {};
+    terms = sum_lanes(std::move(values));
+  };
+  run_with_spilled_buffers(shard_, spills, compute_spilled_terms, slot_child_indexes);
+  slot_child_indexes.swap(states_.child_indexes);
+  return terms;
+}
+
+/// `values` has the value of each request.
+Buffer<std::uint64_t> PathHash::sum_lanes(Buffer<std::uint64_t> values) const {
   Buffer<std::uint64_t> terms(shard_.local_state_count, 0);
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
     const LaneRequests& requests = lane_requests_[lane];

@@ -19,9 +19,9 @@ class PathHash {
   /// Receives the value of each node of this rank, by ascending lane and then index.
   using ValueVisitor = absl::FunctionRef<void(std::uint32_t lane, LocalIndex index, std::uint64_t value)>;
 
-  /// Collective. Reads only the rank's own child indexes.
-  PathHash(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
-           std::vector<PathLane> lanes);
+  /// Collective. Reads only the rank's own child indexes. If memory is short, compute_terms spills and
+  /// restores the blocks and child indexes of `states`, which invalidates pointers into them.
+  PathHash(const Shard& shard, const SweepGraph& graph, SweepStates& states, std::vector<PathLane> lanes);
 
   /// The given lanes; or one with their first symbol, if they have more nodes than the automaton has states.
   const std::vector<PathLane>& get_lanes() const { return lanes_; }
@@ -46,11 +46,13 @@ class PathHash {
   bool has_too_many_nodes() const;
   TargetRequests request_targets() const;
   Buffer<HashLink> make_links(TargetNodes& nodes) const;
-  Buffer<std::uint64_t> fetch_values(const PathLimits& limits, ValueVisitor visit_value) const;
+  Buffer<std::uint64_t> solve_nodes(TargetNodes& nodes, const PathLimits& limits, bool spills) const;
+  Buffer<std::uint64_t> fetch_values(const PathLimits& limits, bool spills, ValueVisitor visit_value) const;
+  Buffer<std::uint64_t> sum_lanes(Buffer<std::uint64_t> values) const;
 
   const Shard& shard_;
   const SweepGraph& graph_;
-  const SweepStates& states_;
+  SweepStates& states_;
   std::vector<PathLane> lanes_;
   std::vector<LaneRequests> lane_requests_;
   /// By symbol: the targets, which three passes read. Empty for a symbol without a lane, or if memory is

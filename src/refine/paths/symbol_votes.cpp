@@ -70,25 +70,19 @@ SymbolVotes count_votes(const Shard& shard, const SweepGraph& graph, const Sweep
                         std::span<const std::uint8_t> weight_exponents,
                         std::span<const std::uint32_t> ranking) {
   const ChildIndex* child_indexes = states.child_indexes.data();
-  Bitmap was_renumbered(graph.get_slot_count());
-  const std::size_t slot_count = graph.get_slot_count();
-  for (std::size_t first = 0; first < slot_count; first += Bitmap::kWordBits) {
-    std::uint64_t word = 0;
-    for (std::size_t slot = std::min(first + Bitmap::kWordBits, slot_count); slot-- > first;) {
-      const bool is_set = slot < states.flags.size() ? (states.flags[LocalIndex(slot)] & kWasRenumbered) != 0
-                                                     : child_indexes[slot] != 0;
-      word = 2 * word + std::uint64_t{is_set};
-    }
-    was_renumbered.get_word(first / Bitmap::kWordBits) = word;
-  }
+  Buffer<std::uint8_t> was_renumbered(graph.get_slot_count());
+  std::transform(child_indexes + states.flags.size(), child_indexes + was_renumbered.size(),
+                 std::transform(states.flags.begin(), states.flags.end(), was_renumbered.begin(),
+                                [](std::uint8_t flags) { return flags & kWasRenumbered; }),
+                 [](auto child_index) { return child_index != 0 ? 1 : 0; });
   SymbolVotes votes(shard.shape.symbol_count);
   for (std::uint32_t first_symbol = 0; first_symbol < shard.shape.symbol_count; first_symbol += kMaskBits) {
     VoteCache cache(first_symbol, ranking, votes);
     for (const Chunk& chunk : shard.chunks) {
       const std::span children(&child_indexes[chunk.first_index], chunk.state_count);
-      if (std::ranges::all_of(children, std::logical_not{})) continue;
-      const std::span<const SymbolMask> masks =
-          graph.mask_symbols(chunk, first_symbol, [&](Slot slot) { return was_renumbered.test_bit(slot); });
+      if (are_zeros(0, children.size(), [&](std::size_t row) { return children[row]; })) continue;
+      const std::span<const SymbolMask> masks = graph.mask_symbols(
+          chunk, first_symbol, [flags = was_renumbered.data()](Slot slot) { return flags[slot] != 0; });
       for (std::size_t row = 0; row < children.size(); ++row) {
         if (children[row] != 0)
           cache.add_voter(masks[row], std::uint64_t{1} << weight_exponents[chunk.first_index + row]);

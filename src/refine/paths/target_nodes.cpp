@@ -6,24 +6,23 @@ static_assert(kMaxRankCount <= UINT16_MAX);
 
 TargetNodes::TargetNodes(const Shard& shard, const PathLimits& limits, TargetRequests requests,
                          std::size_t lane_size, std::uint32_t lane_count)
-    : shard_(shard),
-      lane_size_(lane_size),
-      owners_(std::move(requests.owners)),
-      received_nodes_(shard.rank_count) {
+    : shard_(shard), lane_size_(lane_size), owners_(std::move(requests.owners)) {
   enum Counter { kNodeCount, kLoad };
   Outbox<TargetRequests::Target> messages = exchange_records(shard.communicator, requests.messages).messages;
   Bitmap is_node(lane_count * lane_size);
   for (const Buffer<TargetRequests::Target>& message : messages) {
     for (const auto [lane, index] : message) is_node.set_bit(lane * lane_size + index);
+    received_offsets_.push_back(received_offsets_.back() + message.size());
   }
   nodes_ = RankedBitmap(std::move(is_node), lane_count * lane_size);
+  received_nodes_.reserve(received_offsets_.back());
+  Outbox<LocalIndex> outbox(shard.rank_count);
   for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-    received_nodes_[rank].reserve(messages[rank].size());
     for (const auto [lane, index] : std::exchange(messages[rank], {}))
-      received_nodes_[rank].push_back(LocalIndex(nodes_.get_rank(lane * lane_size + index)));
+      received_nodes_.push_back(LocalIndex(nodes_.get_rank(lane * lane_size + index)));
+    outbox[rank].append(get_received_nodes(rank));
   }
 
-  Outbox<LocalIndex> outbox = received_nodes_;
   Delivery<LocalIndex> delivery = exchange_records(
       shard.communicator, outbox, {.summary = {get_node_count(), limits.compute_load(get_node_count())}});
   load_ = find_max_summary(delivery.summaries, kLoad);

@@ -2,6 +2,7 @@
 
 #include "refine/paths/links.h"
 #include "refine/paths/ranked_bitmap.h"
+#include "refine/paths/spilled_buffers.h"
 #include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -55,17 +56,30 @@ class TargetNodes {
                                          [&](std::size_t bit) { visit(LocalIndex(bit - first)); });
   }
 
+  /// Calls `action()`, which must not call deliver_values. See run_with_spilled_buffers.
+  void run_with_spilled_requests(bool is_memory_short, auto action) {
+    run_with_spilled_buffers(shard_, is_memory_short, action, owners_, received_nodes_);
+  }
+
   /// Collective: one exchange. `values` has an element for each node of this rank. Returns that of each
-  /// request.
+  /// request, and frees the requests.
   template <Serializable Value>
-  Buffer<Value> deliver_values(std::span<const Value> values) const {
+  Buffer<Value> deliver_values(std::span<const Value> values) {
     Outbox<Value> outbox(shard_.rank_count);
     for (Rank rank = 0; rank < shard_.rank_count; ++rank)
-      gather_values(values, received_nodes_[rank], std::identity{}, outbox[rank]);
-    return merge_replies(exchange_records(shard_.communicator, outbox).messages);
+      gather_values(values, get_received_nodes(rank), std::identity{}, outbox[rank]);
+    received_nodes_ = {};
+    Buffer<Value> results = merge_replies(exchange_records(shard_.communicator, outbox).messages);
+    owners_ = {};
+    return results;
   }
 
  private:
+  std::span<const LocalIndex> get_received_nodes(Rank requester) const {
+    return {received_nodes_.data() + received_offsets_[requester],
+            received_nodes_.data() + received_offsets_[requester + 1]};
+  }
+
   template <typename Value>
   Buffer<Value> merge_replies(const Outbox<Value>& replies) const {
     std::vector<std::size_t> offsets(replies.size());
@@ -79,7 +93,8 @@ class TargetNodes {
   std::size_t lane_size_;
   RankedBitmap nodes_;
   Buffer<std::uint16_t> owners_;
-  Outbox<LocalIndex> received_nodes_;  ///< By requester.
+  Buffer<LocalIndex> received_nodes_;
+  std::vector<std::size_t> received_offsets_{0};  ///< By requester, and then the size of `received_nodes_`.
   Buffer<StateId> requested_nodes_;
   std::uint64_t load_ = 0;
   std::optional<NodeLayout> layout_;

@@ -12,6 +12,7 @@
 #include "base/pair_codec.h"
 #include "refine/paths/root_link.h"
 #include "refine/paths/saved_links.h"
+#include "refine/paths/spilled_buffers.h"
 #include "refine/recent_states.h"
 #include "shard/lookup.h"
 
@@ -30,13 +31,26 @@ SearchDepth add_depths(SearchDepth depth, std::uint64_t distance) {
   return to_id(std::min<std::uint64_t>(depth + distance, kUnvisitedDepth - 1));
 }
 
-/// A state as a nonzero value of PairCodec, which suits runs of equal ones.
-std::uint64_t encode_root(std::uint64_t root) {
-  return pack_pair(get_low(root) % (1U << 31) + 1, get_low(root >> 31));
-}
-StateId decode_root(std::uint64_t value) {
-  return to_id(std::uint64_t{get_low(value)} << 31 | (get_high(value) - 1));
-}
+/// Codes values of up to 62 bits as the high halves of PairCodec, which suits runs of equal ones.
+struct RepetitionCodec {
+  struct Encoder : PairEncoder {
+    void add_values(std::uint32_t first, std::uint32_t end, auto get_value) {
+      PairEncoder::add_values(first, end, [&](std::uint32_t position) -> std::uint64_t {
+        const std::uint64_t value = get_value(position);
+        return value == 0 ? 0 : pack_pair(get_low(value) % (1U << 31) + 1, get_low(value >> 31));
+      });
+    }
+  };
+  struct Decoder : PairDecoder {
+    using PairDecoder::PairDecoder;
+
+    void for_each_value(auto visit) const {
+      PairDecoder::for_each_value([&](std::uint32_t position, std::uint64_t pair) {
+        if (pair != 0) visit(position, std::uint64_t{get_low(pair)} << 31 | (get_high(pair) - 1));
+      });
+    }
+  };
+};
 
 /// The records that a rank sends to one other in an exchange.
 std::size_t get_message_capacity(const RefineContext& context) {
@@ -88,7 +102,9 @@ class TreeSearch {
       } else {
         sweep_rows(std::exchange(is_selected, {}), /*is_first_pass=*/pass == 0);
       }
-      if (pass == 0) find_edges_to_entries();
+      if (pass == 0)
+        run_with_spilled_buffers(
+            shard_, is_memory_short_, [&] { find_edges_to_entries(); }, parents_);
       if (run_steps()) {
         visit_trees();
       } else if (pass > 0 && !follows_parents) {
@@ -164,19 +180,20 @@ class TreeSearch {
 
   /// Collective. Reads only the patches: a row that leaves its tree mostly does so in one.
   void find_edges_to_entries() {
-    Buffer<std::uint64_t> entry_roots(graph_.get_slot_count());
+    Buffer<StateId> entry_roots(graph_.get_slot_count());  // Plus 1, or 0 for a state that is no entry.
     for (std::size_t index = 0; index < positions_.size(); ++index)
-      entry_roots[index] = is_entry_.test_bit(index) ? encode_root(positions_[index].root) : 0;
-    graph_.get_ghosts().push_values<std::uint64_t, PairCodec>(entry_roots);
+      entry_roots[index] = is_entry_.test_bit(index) ? positions_[index].root + 1 : 0;
+    graph_.get_ghosts().push_values<StateId, RepetitionCodec>(entry_roots);
     for (const Chunk& chunk : shard_.chunks) {
       graph_.for_each_patch(chunk, [&](RowOffset row, Slot slot) {
         const std::size_t index = chunk.first_index + row;
-        if (entry_roots[slot] == 0 || decode_root(entry_roots[slot]) == positions_[index].root) return;
+        const StateId root = entry_roots[slot] - 1;
+        if (entry_roots[slot] == 0 || root == positions_[index].root) return;
         const StateId entry = graph_.get_ghosts().get_state(slot);
         if (depths_[index] == kUnvisitedDepth) {
-          send_edge(index, entry, decode_root(entry_roots[slot]));
+          send_edge(index, entry, root);
         } else {
-          send_offers(entry, decode_root(entry_roots[slot]), add_depths(depths_[index], 1));
+          send_offers(entry, root, add_depths(depths_[index], 1));
         }
       });
     }
@@ -185,6 +202,17 @@ class TreeSearch {
   /// Collective. Visits each state that has a visited ancestor. That passes a tree whose root is far behind
   /// the state at which the search has entered it, or is unreachable.
   void follow_parents() {
+    Buffer<SearchDepth> offers;
+    run_with_spilled_buffers(
+        shard_, is_memory_short_, [&] { offers = find_ancestor_offers(); }, positions_);
+    for (LocalIndex index{}; index < offers.size(); ++index) {
+      if (offers[index] != kUnvisitedDepth) accept_offer(index, offers[index]);
+    }
+  }
+
+  /// Collective. Returns for each state the depth of its nearest visited ancestor plus its distance from
+  /// that.
+  Buffer<SearchDepth> find_ancestor_offers() {
     Buffer<RootLink> links(depths_.size());
     for (LocalIndex index{}; index < links.size(); ++index) {
       const StateId state = shard_.get_state(index);
@@ -192,10 +220,13 @@ class TreeSearch {
                          ? RootLink{parents_[index], 1, state, 0, 0}
                          : RootLink{kNoState, 0, state, RootLink::kMaxPriority, depths_[index]};
     }
-    follow_paths(context_, links);
-    for (LocalIndex index{}; index < links.size(); ++index) {
-      if (links[index].root_priority != 0) accept_offer(index, links[index].distance);
-    }
+    run_with_spilled_buffers(
+        shard_, is_memory_short_, [&] { follow_paths(context_, links); }, parents_, depths_);
+    Buffer<SearchDepth> offers(links.size());
+    std::ranges::transform(links, offers.begin(), [](const RootLink& link) -> SearchDepth {
+      return link.root_priority != 0 ? SearchDepth{link.distance} : kUnvisitedDepth;
+    });
+    return offers;
   }
 
   /// Collective. Returns whether there was any offer.
@@ -257,6 +288,7 @@ class TreeSearch {
   const RefineContext& context_;
   const Shard& shard_;
   const SweepGraph& graph_;
+  bool is_memory_short_ = PathLimits::choose_limits(shard_).is_memory_short;
   Buffer<StateId> parents_;
   Buffer<TreePosition> positions_;  ///< `root` is kNoState once the tree is visited.
   Buffer<SearchDepth> depths_;
