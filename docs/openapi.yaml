@@ -170,6 +170,8 @@ paths:
         - {name: first_state, in: query, required: true, schema: *stateNumber}
         - {name: row_count, in: query, required: true, schema: *stateNumber}
         - {name: checksum, in: query, required: true, schema: *uint64}
+        - {name: start_id, in: query, description: "Only for a shard file, whose `checksum` is ignored.", schema: *uint64}
+        - {name: flags, in: query, description: Of a shard file., schema: {enum: [0, 1]}}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -219,14 +221,14 @@ paths:
       security: *read_access
       responses:
         "200":
-          description: The job's symbol names. Both fields are empty if it has none.
+          description: The job's symbol names and tables. Both fields are empty if it has none.
           content:
             application/json:
               schema: {type: object, required: [hash, content], additionalProperties: {type: string}}
         default: *error
     post:
       operationId: store_symbols
-      description: Stores symbol names in Base64, as `dfamin upload` encodes them, for `finish_parts`.
+      description: Stores symbol names and tables in Base64, as `dfamin upload` encodes them, for `finish_parts`.
       parameters: [{name: hash, in: query, required: true, schema: *symbol_hash}]
       requestBody: {required: true, content: {text/plain: {}}}
       responses: *empty_responses
@@ -321,6 +323,20 @@ paths:
       description: Reads the output states of a range of a complete job's input states.
       security: *read_access
       responses: *result_responses
+  /v1/jobs/{name}/state-ids:
+    parameters: *result_parameters
+    get:
+      operationId: read_state_ids
+      description: Reads the IDs that the shard files of a complete job give to a range of its `id_count` states.
+      security: *read_access
+      responses: *result_responses
+  /v1/jobs/{name}/label-table:
+    parameters: *result_parameters
+    get:
+      operationId: read_label_table
+      description: Reads the rules of a range of the `label_count` labels of such a job. Label 1 is at position 0.
+      security: *read_access
+      responses: *result_responses
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer, description: The `token` of client.toml.}
@@ -363,6 +379,13 @@ components:
           properties: {state_count: *stateNumber, symbol_count: *uint32, start_state: *stateNumber}
         first_state: *stateNumber
         row_count: *stateNumber
+        shard_shape:
+          description: Only for a shard file, which is the row `shard_index` of `shard_count` states with `start_state` 0.
+          type: object
+          additionalProperties: false
+          required: [symbol_count, shard_count, start_id, allows_missing_transitions]
+          properties:
+            {symbol_count: *uint32, shard_count: *uint32, start_id: *uint64, allows_missing_transitions: {type: boolean}}
     PartCheck:
       type: object
       additionalProperties: false
@@ -415,6 +438,8 @@ components:
         checksum: *uint64
         hash: *uint128
         receipts: *receipts
+        digest_share: {description: Only for a shard file., allOf: [*uint64]}
+        ids: {type: string, description: "Only for a shard file: a sketch of its IDs, in Base64."}
         members:
           description: Empty, or the adjacent small parts that were sent as this one.
           type: array
@@ -456,7 +481,7 @@ components:
         data_status:
           description: Set if some of the input, or of a complete job's result, cannot be read.
           enum: [unreachable, lost, null]
-        phase: {enum: [load, reachability, index, rounds, output, verification, done, null]}
+        phase: {enum: [grouping, load, reachability, index, rounds, output, verification, done, null]}
         step:
           description: The position within the phase, while the job computes. Names may change between releases.
           type: [object, "null"]
@@ -479,6 +504,11 @@ components:
         finished_state_count:
           type: integer
           description: Those of `uploaded_state_count` in finished parts. At `state_count`, the job can be submitted.
+        shard_count: {type: [integer, "null"], description: "Null unless the input is shard files. Its `state_count` is 0 until they are grouped."}
+        finished_shard_count: {type: integer, description: For shard files instead of `finished_state_count`.}
+        id_count: {type: [integer, "null"], description: "Of grouped shard files: the states without an added dead state."}
+        label_count: {type: [integer, "null"], description: "Of grouped shard files: the distinct rule sets."}
+        has_invalid_input: {type: boolean, description: The job has failed for a conflict or a missing transition.}
         phase_bytes_sent: {type: object, additionalProperties: {$ref: "#/components/schemas/PerNode"}}
         round: {type: integer, description: Refinement rounds executed.}
         committed_round: {type: integer, description: Never decreases within an attempt.}

@@ -1,3 +1,3 @@
 find_package(tomlplusplus REQUIRED)
 
-dfamin_add_module(dfamin_automaton nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
+dfamin_add_module(dfamin_shardfile nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)

@@ -52,7 +52,8 @@ struct SubmitOptions {
 };
 
 /// The pieces of kRows are encoded by encode_rows, and those of kStateMap by encode_records.
-enum class ResultDataset : std::uint8_t { kRows, kStateMap };
+/// Only a job of shard files has the other two: see stored_mapping.h. Their pieces have no digest.
+enum class ResultDataset : std::uint8_t { kRows, kStateMap, kStateIds, kLabelTable };
 
 struct ResultPiece : Piece {
   std::uint64_t digest = 0;  ///< digest_rows or digest_state_map of the content, as the verifier computed it.
@@ -89,7 +90,8 @@ class JobService {
                                      const BeginOptions& options) = 0;
 
   /// Checks and durably stores `segment`, as DatasetWriter passes it to SegmentStore::put_segment. Its pieces
-  /// are adjacent and inside `part`, and `checksum` is their transition checksum.
+  /// are adjacent and inside `part`, and `checksum` is their transition checksum. For a shard file, it comes
+  /// from read_shard_segments, and `checksum` is ignored.
   virtual SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                        std::uint64_t checksum, Bytes segment) = 0;
 

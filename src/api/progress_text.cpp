@@ -38,6 +38,8 @@ void add_step(const json& step, std::vector<std::string>& items) {
 double estimate_fraction(const json& status) {
   if (status.at("state") == "complete") return 1;
   const double state_count = std::max(1.0, get_number(status, "state_count"));
+  if (status.contains("finished_shard_count"))
+    return get_number(status, "finished_shard_count") / get_number(status, "shard_count");
   if (status.at("state") == "uploading") return get_number(status, "uploaded_state_count") / state_count;
   const int phase_index = std::max(0, find_phase_index(format_field(status, "phase")));
   const double count =
@@ -49,6 +51,10 @@ std::string describe_position(const json& status) {
   if (has_job_ended(status)) return "";
   if (status.at("state") == "queued")
     return "position " + format_field(status, "queue_position") + " in the queue";
+  if (status.contains("finished_shard_count")) {
+    return fmt::format("{} of {} shard files have arrived", format_field(status, "finished_shard_count"),
+                       format_field(status, "shard_count"));
+  }
   if (status.at("state") == "uploading") {
     const double count = get_number(status, "uploaded_state_count");
     if (count == 0) return "no rows have arrived";

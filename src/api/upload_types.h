@@ -19,21 +19,33 @@
 #include "automaton/digest_formula.h"
 #include "automaton/piece_form.h"
 #include "automaton/row_hash.h"
+#include "shardfile/id_sketch.h"
 
 namespace dfamin {
 
-/// The header of a part.
+/// The header of a part. A shard file travels as a part too: see make_shard_range.
 struct PartRange {
   Shape shape;
   StateNumber first_state = 0;
   StateNumber row_count = 0;
+  ShardShape shard_shape;  ///< Zero unless the part is a shard file.
 
   StateNumber get_end_state() const { return first_state + row_count; }
+  bool is_shard() const { return shard_shape != ShardShape(); }
+  /// Whether both can belong to one input.
+  bool has_shape_of(const PartRange& other) const {
+    return shape == other.shape && shard_shape == other.shard_shape;
+  }
   bool operator==(const PartRange&) const = default;
 };
 
-/// Proves that the rows [`first_state`, `end_state`) are durable. A resuming client skips a segment if it has
-/// a receipt with the same range and `hash`.
+/// A shard file is the row `shard_index` of an input with `shard_count` rows.
+inline PartRange make_shard_range(const ShardShape& shape, std::uint32_t shard_index) {
+  return {{shape.shard_count, shape.symbol_count}, shard_index, 1, shape};
+}
+
+/// Proves that the rows [`first_state`, `end_state`) are durable, or those pieces of a shard file. A resuming
+/// client skips a segment if it has a receipt with the same range and `hash`.
 struct SegmentReceipt {
   StateNumber first_state = 0;
   StateNumber end_state = 0;
@@ -61,13 +73,14 @@ struct PartCheckResult {
   PieceVersion piece_version = PieceVersion::kCurrent;  ///< The latest that the node reads.
 };
 
-/// The names of a job's symbols. Both fields are opaque to the nodes, and empty if the job has no names.
+/// The names of a job's symbols, and its tables (client/job_tables.h). Both fields are opaque to the nodes,
+/// and empty if the job has neither.
 struct JobSymbols {
   std::string hash;  ///< Equal for equal names.
   std::string content;
 };
 
-/// With its key, it fits one etcd transaction.
+/// Of names without tables. Releases before 0.5.0 store it in one etcd transaction.
 inline constexpr std::size_t kMaxSymbolContentSize = 1 << 20;
 
 struct BeginOptions {
@@ -107,6 +120,9 @@ struct FinishedPart {
   std::vector<SegmentReceipt> receipts;  ///< Cover `range` exactly, in any order.
   RowHash hash;                          ///< Of the whole part.
   std::vector<PartMember> members;       ///< Empty, or covering `range` in order.
+  // Of a shard file, whose `checksum` is the record checksum, and whose `hash` is that of its bytes.
+  std::uint64_t digest_share = 0;
+  IdSketch ids;
 };
 
 /// Why an `upload` or `submit` command failed. A node records a different input when it refuses it. The
@@ -121,7 +137,16 @@ inline void to_json(nlohmann::json& json, const RowHash& hash) { json = hash.wor
 inline void from_json(const nlohmann::json& json, RowHash& hash) { json.get_to(hash.words); }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, state_count, symbol_count, start_state)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRange, shape, first_state, row_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardShape, symbol_count, shard_count, start_id,
+                                   allows_missing_transitions)
+// Only shard files have the fields that release 0.4.0 rejects.
+void to_json(nlohmann::json& json, const PartRange& part);
+void from_json(const nlohmann::json& json, PartRange& part);
+void to_json(nlohmann::json& json, const FinishedPart& part);
+void from_json(const nlohmann::json& json, FinishedPart& part);
+/// Base64, or an empty string for an empty sketch.
+void to_json(nlohmann::json& json, const IdSketch& sketch);
+void from_json(const nlohmann::json& json, IdSketch& sketch);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, digest, hash, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts)
@@ -129,7 +154,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_coun
                                    conflict, has_unknown_symbols, piece_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSymbols, hash, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts, hash, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, is_different_input, reason)
 
 }  // namespace dfamin

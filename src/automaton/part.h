@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,6 +32,8 @@ struct Part {
   PartFormat format;
   std::shared_ptr<DenseRows32> rows;  ///< If set, the valid rows of `range`, and no file is read.
   FileVersion version;                ///< Of the file that the header came from.
+  /// If set, it fills its argument with valid rows from the given state on, and no file is read.
+  std::function<void(StateNumber, BasicDenseRows<StateNumber>&)> produce_rows;
 
   InputFile get_file() const { return {path, version}; }
 };
@@ -43,6 +46,8 @@ struct ReadOptions {
   /// read_compressed_pieces sorts rows in about this much memory.
   std::size_t sort_memory_bytes = std::size_t{768} << 20;
   PieceVersion piece_version = PieceVersion::kCurrent;  ///< Of read_input_segments.
+  /// If set, it is called concurrently with a state and the labels from there on, and may throw.
+  std::function<void(StateNumber, std::span<const Label>)> check_labels;
 };
 
 /// Returns the format that the extension of `path` stands for: .dfa, .edges, .dfa.zst or .edges.zst.

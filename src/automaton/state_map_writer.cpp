@@ -18,14 +18,13 @@ void StateMapWriter::add_piece(const Piece& piece) {
     file_->append_bytes(
         std::as_bytes(std::span(entries).subspan(range.first_state - piece.first_state, range.row_count)));
   };
-  if (!state_ids_.empty()) {
+  if (read_ids_) {
     const Buffer<std::uint64_t> outputs =
         convert_state_column<std::uint64_t>(std::move(records), piece.row_count);
     Buffer<std::uint64_t> entries;
-    // An added dead state has no ID, and no entry.
-    for (StateNumber state = range.first_state; state < std::min(range.get_end_state(), state_ids_.size());
-         ++state)
-      entries.append(std::array{state_ids_[state], outputs[state - piece.first_state]});
+    for (std::size_t offset = range.first_state - piece.first_state;
+         const std::uint64_t id : read_ids_(range))
+      entries.append(std::array{id, outputs[offset++]});
     file_->append_bytes(std::as_bytes(std::span(entries)));
   } else if (entry_width_ == IdWidth::k32) {
     append_entries(convert_state_column<std::uint32_t>(std::move(records), piece.row_count));

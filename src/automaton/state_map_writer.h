@@ -5,16 +5,20 @@
 
 namespace dfamin {
 
+/// Returns the IDs that shard files give to a range of states, without an added dead state. The ranges
+/// ascend.
+using StateIdReader = std::function<Buffer<std::uint64_t>(StateRange)>;
+
 /// Writes the entries of a state map for the states `range` of an input of `input_state_count` states.
-/// `state_ids` are those of shard files, or empty for another input. They must outlive the writer.
+/// `read_ids` is null unless that consists of shard files.
 class StateMapWriter {
  public:
   StateMapWriter(const std::string& path, StateNumber input_state_count, StateRange range,
-                 std::span<const std::uint64_t> state_ids = {})
+                 StateIdReader read_ids = nullptr)
       : path_(path),
         file_(std::make_unique<AtomicFile>(path)),
         entry_width_(get_id_width(input_state_count)),
-        state_ids_(state_ids),
+        read_ids_(std::move(read_ids)),
         range_(range),
         next_state_(range.first_state) {}
 
@@ -30,7 +34,7 @@ class StateMapWriter {
   std::string path_;
   std::unique_ptr<AtomicFile> file_;
   IdWidth entry_width_;
-  std::span<const std::uint64_t> state_ids_;
+  StateIdReader read_ids_;
   StateRange range_;
   StateNumber next_state_;
   std::uint64_t digest_ = 0;

@@ -191,19 +191,19 @@ std::unique_ptr<AtomicFile> make_atomic_file(const fs::path& path, std::string_v
 }
 
 void commit_file_group(FileGroup group) {
-  const auto& [state_map, label_table, report] = group.derived_files;
+  const auto& [state_map, label_table, byte_classes, report] = group.derived_files;
   const auto is_streamed = [](const auto& file) { return file && file->get_path() == kStandardStreamPath; };
   std::vector<AtomicFile*> derived_files;
   std::optional<GroupLock> lock;
   fs::path main_content;
   struct stat old_main {};
   struct stat new_main {};
-  for (AtomicFile* file : {state_map.get(), label_table.get(), report.get()}) {
+  for (AtomicFile* file : {state_map.get(), label_table.get(), byte_classes.get(), report.get()}) {
     if (file == nullptr || is_streamed(file)) continue;
     file->sync_to_disk();  // A kill during the long syncs leaves no named temporary file.
     derived_files.push_back(file);
   }
-  for (AtomicFile* file : {state_map.get(), label_table.get()}) {
+  for (AtomicFile* file : {state_map.get(), label_table.get(), byte_classes.get()}) {
     if (is_streamed(file)) file->commit_file();  // If its reader fails, no file has changed.
   }
   if (group.main_file->get_path() != kStandardStreamPath) {

@@ -19,6 +19,7 @@ struct CompanionFile {
 struct DerivedFiles {
   std::unique_ptr<AtomicFile> state_map;
   std::unique_ptr<AtomicFile> label_table;
+  std::unique_ptr<AtomicFile> byte_classes;
   std::unique_ptr<AtomicFile> report;  ///< Appears last.
 };
 

@@ -17,6 +17,7 @@ struct GenerateOptions : LocalOptions {
   GeneratorOptions generator;
   std::string part = "0/1";
   std::string output;
+  ShardLayout shard_layout = ShardLayout::kByTarget;
 };
 
 /// Each returns the fields that it adds to the report.
@@ -47,7 +48,7 @@ nlohmann::ordered_json write_part(const GenerateOptions& options, const Generato
 nlohmann::ordered_json write_shard(const GenerateOptions& options, const Generator& generator,
                                    PartSelector part) {
   const auto [header, digest_share] =
-      write_generated_shard(options.output, generator, part, options.thread_count);
+      write_generated_shard(options.output, generator, part, options.shard_layout, options.thread_count);
   return {{"match_count", header.match_count},
           {"transition_count", header.transition_count},
           {"digest_share", format_digest(digest_share)}};
@@ -96,6 +97,15 @@ void add_generate_command(CLI::App& app) {
           "Order of the states")
       ->default_str("native")
       ->check(CLI::IsMember(get_state_numberings()));
+  command
+      ->add_option_function<std::string>(
+          "--shard-layout",
+          [&layout = options->shard_layout](const std::string& name) {
+            layout = name == "source" ? ShardLayout::kBySource : ShardLayout::kByTarget;
+          },
+          "For a shard file: which end of its transitions is in the part")
+      ->default_str("target")
+      ->check(CLI::IsMember({"source", "target"}));
   command->callback([options] { run_generate(*options); });
 }
 

@@ -54,9 +54,14 @@ ResultWriter::PendingFiles ResultWriter::write_files(const Checkpoint& checkpoin
                                                        text_options_, std::move(reserved_file))};
   visit_pieces(store_, output.rows, [&](const Piece& piece) { files.automaton->add_piece(piece); });
   if (!paths_.state_map.empty()) {
+    StateIdReader read_ids = [this](StateRange range) {
+      return Buffer<std::uint64_t>(
+          state_ids_.first(std::min(range.get_end_state(), state_ids_.size())).subspan(range.first_state));
+    };
+    if (state_ids_.empty()) read_ids = nullptr;
     files.state_map =
         std::make_unique<StateMapWriter>(paths_.state_map, checkpoint.input.shape.state_count,
-                                         StateRange{0, checkpoint.input.shape.state_count}, state_ids_);
+                                         StateRange{0, checkpoint.input.shape.state_count}, read_ids);
     visit_pieces(store_, checkpoint.quotient.state_map,
                  [&](const Piece& piece) { files.state_map->add_piece(piece); });
   }

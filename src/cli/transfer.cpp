@@ -13,9 +13,10 @@
 #include "cli/local_commands.h"
 #include "cli/refusal_report.h"
 #include "cli/shared_options.h"
+#include "cli/table_options.h"
 #include "client/download.h"
 #include "client/job_symbols.h"
-#include "client/upload.h"
+#include "client/shard_upload.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/symbol_table.h"
 
@@ -29,22 +30,23 @@ struct TransferOptions : ClientOptions {
   unsigned thread_count = 1;
   std::vector<std::string> inputs;
   TextOptions text;
+  TablePaths tables;
   SubmitOptions submission;
   bool should_wait = false;
   OutputPaths paths;
   std::string part_selector = "0/1";
 };
 
-TransferObserver make_observer(ProgressDisplay& display, const std::string& stage,
-                               std::uint64_t total_count) {
+TransferObserver make_observer(ProgressDisplay& display, const std::string& stage, std::uint64_t total_count,
+                               std::string_view unit = "states") {
   const auto start_time = Clock::now();
   return [=, &display, finished_count = std::uint64_t{0}](StateNumber state_count) mutable {
     finished_count = std::min(finished_count + state_count, total_count);
     const std::chrono::duration<double> elapsed = Clock::now() - start_time;
     display.show_progress(
-        stage, static_cast<double>(finished_count) / total_count,
-        fmt::format("{} of {} states, {} states/s", abbreviate_count(finished_count),
-                    abbreviate_count(total_count), abbreviate_count(finished_count / elapsed.count())));
+        stage, static_cast<double>(finished_count) / std::max<std::uint64_t>(total_count, 1),
+        fmt::format("{0} of {1} {3}, {2} {3}/s", abbreviate_count(finished_count),
+                    abbreviate_count(total_count), abbreviate_count(finished_count / elapsed.count()), unit));
   };
 }
 
@@ -75,12 +77,26 @@ UploadSummary upload_input(ApiClient& client, ProgressDisplay& display, const Tr
                            const Input& input, JobId& job_id) {
   std::uint64_t state_count = 0;
   for (const Part& part : input.parts) state_count += part.range.row_count;
+  std::uint64_t record_count = 0;
+  for (const ShardFile& shard : input.shard_files)
+    record_count += shard.header.match_count + shard.header.transition_count;
+  const JobTables tables{
+      encode_job_symbols(input.symbol_names, options.text.dialect),
+      read_rule_tables(options.tables, input.get_symbol_count(), !input.shard_files.empty())};
   const UploadOptions upload{
-      options.thread_count, options.expected, encode_job_symbols(input.symbol_names, options.text.dialect),
+      options.thread_count,
+      options.expected,
+      encode_job_tables(tables),
       [&](JobId known_job_id) { job_id = known_job_id; },
-      [&] { require_saved_names(input.symbol_names, options.job_name, options.text.dialect); }};
-  UploadSummary summary = upload_parts(client, options.job_name, input.parts, upload,
-                                       make_observer(display, "upload", state_count));
+      [&] { require_saved_names(input.symbol_names, options.job_name, options.text.dialect); },
+      [&](StateNumber first_state, std::span<const Label> labels) {
+        require_known_labels(options.tables, tables.rules, first_state, labels);
+      }};
+  UploadSummary summary = input.parts.empty()
+                              ? upload_shards(client, options.job_name, input.shard_files, upload,
+                                              make_observer(display, "upload", record_count, "records"))
+                              : upload_parts(client, options.job_name, input.parts, upload,
+                                             make_observer(display, "upload", state_count));
   display.finish_line();
   // Other parts of the job may have come with names.
   if (!input.symbol_names.empty() || summary.is_whole_input) save_symbol_names(input, options);
@@ -104,11 +120,11 @@ void run_upload(const TransferOptions& options) {
 }
 
 /// The node requires the same, but only after the upload.
-void require_identified_input(const TransferOptions& options, std::span<const Part> parts) {
+void require_identified_input(const TransferOptions& options, const Input& input) {
   if (options.expected.job_id != 0 || options.expected.digest) return;
-  if (parts.empty()) reject_unidentified_input(options.job_name, "submit has no INPUT");
+  if (input.files.empty()) reject_unidentified_input(options.job_name, "submit has no INPUT");
   try {
-    validate_coverage(parts);
+    input.parts.empty() ? validate_shard_coverage(input.shard_files) : validate_coverage(input.parts);
   } catch (const InvalidInputError& error) {
     reject_unidentified_input(options.job_name, fmt::format("INPUT is incomplete ({})", error.what()));
   }
@@ -118,12 +134,12 @@ void require_identified_input(const TransferOptions& options, std::span<const Pa
 void upload_submitted_input(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
                             SubmitOptions& submission) {
   const Input input = open_input(options.inputs, options.text);
-  require_identified_input(options, input.parts);
-  validate_joint_coverage(client, options.job_name, input.parts);
+  require_identified_input(options, input);
+  if (!input.parts.empty()) validate_joint_coverage(client, options.job_name, input.parts);
   const UploadSummary summary = upload_input(client, display, options, input, submission.observed_job_id);
   if (summary.is_whole_input && !options.expected.digest)
     submission.expected_input_digest = summary.digest_share;
-  if (summary.is_whole_input || !input.symbol_names.empty())
+  if (summary.is_whole_input || !summary.symbol_hash.empty())
     submission.expected_symbol_hash = summary.symbol_hash;
 }
 
@@ -132,11 +148,9 @@ void look_up_submitted_job(ApiClient& client, const TransferOptions& options, Su
   require_identified_input(options, {});
   if (submission.observed_job_id == 0)
     submission.observed_job_id = client.get_status(options.job_name).at("job_id");
-  const SymbolNames& names = options.text.symbol_names;
-  if (names.empty()) return;
-  const JobSymbols symbols = client.get_symbols(options.job_name, submission.observed_job_id);
-  submission.expected_symbol_hash =
-      has_table_names(symbols, names, options.text.dialect) ? symbols.hash : hash_symbol_names(names);
+  if (!options.text.symbol_names.empty() || !options.tables.is_empty())
+    submission.expected_symbol_hash =
+        submit_job_tables(client, options.job_name, submission, options.text, options.tables);
 }
 
 void run_submit(const TransferOptions& options) {
@@ -166,7 +180,7 @@ void run_submit(const TransferOptions& options) {
 
 /// Returns the options that give the output the job's symbol names.
 TextOptions apply_job_symbols(ApiClient& client, const JobResult& result, TextOptions text) {
-  const JobSymbols symbols = client.get_symbols(result.name, result.job_id);
+  const JobSymbols symbols = decode_job_tables(client.get_symbols(result.name, result.job_id)).names;
   const std::string table_path = get_symbol_table_path(result.name);
   // A job of an earlier release adopts the names of a repeated upload, which no node can compare.
   const bool has_original_names = result.status.at("records_symbol_names");
@@ -199,8 +213,8 @@ void run_download(const TransferOptions& options) {
   validate_state_map(options.paths, text, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
   const DownloadOptions download{
-      options.paths.output, options.paths.state_map, options.part_selector, options.thread_count, text,
-      options.paths.report};
+      options.paths.output, options.paths.state_map,   options.part_selector,     options.thread_count, text,
+      options.paths.report, options.paths.label_table, options.paths.byte_classes};
   download_result(client, result, download, make_observer(display, "download", range.row_count));
   display.finish_line();
   print_report({{"name", options.job_name},
@@ -227,8 +241,11 @@ std::pair<CLI::App&, TransferOptions&> add_transfer_command(CLI::App& app, const
 void add_upload_command(CLI::App& app) {
   const auto [command, options] =
       add_transfer_command(app, "upload", "Upload parts of a job's input", run_upload);
-  command.add_option("INPUT", options.inputs, "Part files, directories of them, or text (.att, .csv, .tsv)")
+  command
+      .add_option("INPUT", options.inputs,
+                  "Parts or shard files, directories of them, or text (.att, .csv, .tsv)")
       ->required();
+  add_table_options(command, options.tables);
 }
 
 void add_submit_command(CLI::App& app) {
@@ -249,6 +266,7 @@ void add_submit_command(CLI::App& app) {
                   "priority of a waiting job")
       ->each([&submission = options.submission](const std::string&) { submission.changes_priority = true; })
       ->capture_default_str();
+  add_table_options(command, options.tables);
   add_jumps_option(command, options.submission.jump_mode);
   add_id_bits_option(command, options.submission.min_id_width);
 }
@@ -261,6 +279,12 @@ void add_download_command(CLI::App& app) {
   command
       .add_option("--report", options.paths.report,
                   "Also write the digests, counts, times and checks as JSON")
+      ->type_name("FILE");
+  command
+      .add_option("--label-table", options.paths.label_table, "Also write the rule IDs of each label as CSV")
+      ->type_name("FILE");
+  command
+      .add_option("--byte-classes", options.paths.byte_classes, "Also write the symbol of each byte as CSV")
       ->type_name("FILE");
   command.add_option("--part", options.part_selector, "Fetch only range I, from 0, of N equal ranges")
       ->type_name("I/N");

@@ -113,6 +113,7 @@ void wait_for_job(const ClientOptions& options, double timeout_seconds) {
   std::string message =
       fmt::format("job {} has the state {}", options.job_name, format_field(status, "state"));
   if (!status.at("reason").is_null()) message += ": " + format_field(status, "reason");
+  if (status.value("has_invalid_input", false)) throw InvalidInputError(message);
   throw std::runtime_error(
       is_wait_over(status) ? message : fmt::format("timeout after {} s: {}", timeout_seconds, message));
 }

@@ -70,12 +70,15 @@ UploadSession ApiClient::begin_upload(const std::string& name, const PartRange& 
 
 SegmentReceipt ApiClient::store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                         std::uint64_t checksum, ByteSpan segment) {
-  const std::string target = make_job_target(
+  std::string target = make_job_target(
       name,
       "/segments?job_id={}&state_count={}&symbol_count={}&start_state={}&first_state={}&row_count={}"
       "&checksum={}",
       job_id, part.shape.state_count, part.shape.symbol_count, part.shape.start_state, part.first_state,
       part.row_count, checksum);
+  if (part.is_shard())
+    target += fmt::format("&start_id={}&flags={:d}", part.shard_shape.start_id,
+                          part.shard_shape.allows_missing_transitions);
   return request_json(*transport_, {.method = "POST", .target = target, .body = segment, .is_bulk = true});
 }
 
@@ -160,9 +163,10 @@ void ApiClient::delete_fragments(JobId job_id) {
 
 std::vector<ResultPiece> ApiClient::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                                 StateNumber first_state, StateNumber end_state) {
+  constexpr std::array kRouteNames = {"rows", "state-map", "state-ids", "label-table"};
   const std::string target =
       make_job_target(name, "/{}?job_id={}&first_state={}&end_state={}&piece_version={}",
-                      dataset == ResultDataset::kRows ? "rows" : "state-map", job_id, first_state, end_state,
+                      kRouteNames.at(static_cast<std::size_t>(dataset)), job_id, first_state, end_state,
                       static_cast<unsigned>(PieceVersion::kCurrent));
   return decode_result_pieces(transport_->send_request({.method = "GET", .target = target, .is_bulk = true}));
 }

@@ -7,8 +7,10 @@
 #include "automaton/piece_form.h"
 #include "automaton/state_map_writer.h"
 #include "base/program_version.h"
+#include "client/job_tables.h"
 #include "interchange/automaton_writer.h"
 #include "rows/dispatch.h"
+#include "shardfile/stored_mapping.h"
 
 namespace dfamin {
 namespace {
@@ -70,7 +72,81 @@ std::optional<OutputWindows> fetch_output_windows(ApiClient& client, const JobRe
   return OutputWindows(result.shape, read_window_count(encoded.bytes));
 }
 
+/// Returns a count of the job's shard files, or 0 if it has none.
+std::uint64_t get_shard_field(const JobResult& result, const char* name) {
+  const nlohmann::json value = result.status.value(name, nlohmann::json());
+  return value.is_null() ? 0 : value.get<std::uint64_t>();
+}
+
+/// A StateIdReader, for the states below `end_state`.
+class StateIdFetcher {
+ public:
+  StateIdFetcher(ApiClient& client, const JobResult& result, StateNumber end_state)
+      : client_(client),
+        result_(result),
+        end_state_(std::min(end_state, get_shard_field(result, "id_count"))) {}
+
+  Buffer<UserId> operator()(StateRange range) {
+    Buffer<UserId> ids;
+    for (StateNumber state = range.first_state; state < std::min(range.get_end_state(), end_state_);
+         ++state) {
+      if (state - first_state_ >= ids_.size()) decode_next_piece(state);
+      ids.push_back(ids_[state - first_state_]);
+    }
+    return ids;
+  }
+
+ private:
+  void decode_next_piece(StateNumber state) {
+    if (pieces_.empty()) {
+      pieces_ = fetch_window(client_, result_, ResultDataset::kStateIds,
+                             {state, std::min(kWindowBytes / sizeof(UserId), end_state_ - state)});
+      std::ranges::reverse(pieces_);
+    }
+    first_state_ = pieces_.back().first_state;
+    ids_ = decode_id_piece(pieces_.back());
+    pieces_.pop_back();
+    if (state - first_state_ >= ids_.size())
+      throw CorruptDataError(fmt::format("the downloaded IDs lack state {}", state));
+  }
+
+  ApiClient& client_;
+  const JobResult& result_;
+  StateNumber end_state_;
+  std::vector<ResultPiece> pieces_;  ///< The next one is the last.
+  StateNumber first_state_ = 0;
+  Buffer<UserId> ids_;
+};
+
+DerivedFiles write_rule_tables(ApiClient& client, const JobResult& result, const DownloadOptions& options) {
+  DerivedFiles files;
+  if (options.label_table_path.empty() && options.byte_classes_path.empty()) return files;
+  const auto [label_table, byte_classes] = fetch_rule_tables(client, result);
+  const auto reject_option = [&](std::string_view option) {
+    return InvalidInputError(
+        fmt::format("job {0} was not given {1}; download it without {1}", result.name, option));
+  };
+  if (!options.label_table_path.empty()) {
+    if (!label_table) throw reject_option("--label-table");
+    files.label_table = write_label_table(options.label_table_path, *label_table);
+  }
+  if (!options.byte_classes_path.empty()) {
+    if (!byte_classes) throw reject_option("--byte-classes");
+    files.byte_classes = write_byte_classes(options.byte_classes_path, *byte_classes);
+  }
+  return files;
+}
+
 }  // namespace
+
+RuleTables fetch_rule_tables(ApiClient& client, const JobResult& result) {
+  RuleTables tables = decode_job_tables(client.get_symbols(result.name, result.job_id)).rules;
+  if (get_shard_field(result, "shard_count") == 0) return tables;
+  LabelTable& table = tables.label_table.emplace();
+  fetch_pieces(client, result, ResultDataset::kLabelTable, {0, get_shard_field(result, "label_count")},
+               [&](const ResultPiece& piece) { decode_label_piece(piece, piece.first_state + 1, table); });
+  return tables;
+}
 
 JobResult find_job_result(ApiClient& client, const std::string& name, const ExpectedInput& expected) {
   const nlohmann::json status = client.get_status(name);
@@ -92,12 +168,16 @@ JobResult find_job_result(ApiClient& client, const std::string& name, const Expe
 void download_result(ApiClient& client, const JobResult& result, const DownloadOptions& options,
                      const TransferObserver& observe) {
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
+  DerivedFiles derived_files = write_rule_tables(client, result, options);
   AutomatonWriter part_writer(options.output_path, result.shape, range, options.thread_count, options.text,
                               nullptr, result.digest_formula);
   std::optional<StateMapWriter> map_writer;
   if (!options.state_map_path.empty()) {
     const StateRange input_range = select_part_range(options.part_selector, result.input_state_count);
-    map_writer.emplace(options.state_map_path, result.input_state_count, input_range);
+    StateIdReader read_ids;
+    if (get_shard_field(result, "shard_count") != 0)
+      read_ids = StateIdFetcher(client, result, input_range.get_end_state());
+    map_writer.emplace(options.state_map_path, result.input_state_count, input_range, std::move(read_ids));
     std::uint64_t map_digest = 0;
     fetch_pieces(client, result, ResultDataset::kStateMap, input_range, [&](const ResultPiece& piece) {
       map_digest += piece.digest;
@@ -118,7 +198,6 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
   });
   range_digest -= part_writer.get_skipped_digest();
   const bool is_whole = range.row_count == result.shape.state_count;
-  DerivedFiles derived_files;
   if (map_writer) derived_files.state_map = map_writer->take_file();
   if (!options.report_path.empty())
     derived_files.report =
@@ -137,6 +216,7 @@ nlohmann::ordered_json describe_download(const JobResult& result, const Download
   // A job is complete only after the verifier's checks, which docs/verification.md lists.
   std::vector<std::string> checks = {"stored_input", "numbering",  "equivalence",
                                      "reachability", "minimality", "downloaded_rows"};
+  if (get_shard_field(result, "shard_count") != 0) checks.emplace(checks.begin(), "shard_records");
   if (!options.state_map_path.empty()) checks.emplace_back("downloaded_state_map");
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();

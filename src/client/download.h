@@ -5,6 +5,7 @@
 #include "api/input_check.h"
 #include "automaton/part.h"
 #include "client/request_pipeline.h"
+#include "interchange/rule_tables.h"
 #include "interchange/text_format.h"
 
 namespace dfamin {
@@ -23,6 +24,9 @@ struct JobResult {
 /// Throws JobRefusedError unless the job is complete. Applies require_expected_input.
 JobResult find_job_result(ApiClient& client, const std::string& name, const ExpectedInput& expected);
 
+/// Returns the tables that were uploaded with the job, and the label table of its shard files.
+RuleTables fetch_rule_tables(ApiClient& client, const JobResult& result);
+
 struct DownloadOptions {
   std::string output_path;     ///< Its extension selects the format.
   std::string state_map_path;  ///< Empty for no state map.
@@ -30,7 +34,9 @@ struct DownloadOptions {
   std::string part_selector = "0/1";
   unsigned thread_count = 1;
   TextOptions text;
-  std::string report_path;  ///< Receives describe_download. Empty for no report.
+  std::string report_path;        ///< Receives describe_download. Empty for no report.
+  std::string label_table_path;   ///< Unless it is empty, the job must have that table.
+  std::string byte_classes_path;  ///< Likewise.
 };
 
 /// Replaces the files as one FileGroup. The rows and the state map are checked against digests

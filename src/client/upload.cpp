@@ -14,8 +14,6 @@
 namespace dfamin {
 namespace {
 
-/// Enough to hide the round trips and disk syncs of a segment behind the transfer of the others.
-constexpr unsigned kUploadConnectionCount = 6;
 /// A part of this compressed size costs less than the requests for it, so it joins its neighbors.
 constexpr std::size_t kMaxSmallPartBytes = 256 << 10;
 
@@ -39,7 +37,8 @@ class Uploader {
 
   void upload_part(const Part& part, unsigned thread_count) {
     const PartRange range = get_part_range(part);
-    ReadOptions options{.thread_count = thread_count, .piece_version = piece_version_};
+    ReadOptions options{
+        .thread_count = thread_count, .piece_version = piece_version_, .check_labels = options_.check_labels};
     options.sort_memory_bytes = std::min(options.sort_memory_bytes, sort_memory_limit_);
     get_row_operations(part.shape).read_input_segments(part, options, [&](InputSegment segment) {
       if (!parts_.empty() && segment.summary.range == part.range &&
@@ -205,6 +204,7 @@ void validate_joint_coverage(ApiClient& client, const std::string& name, std::sp
   // The node compares a whole input with that of a sealed job, however each is divided.
   for (const PartRange& uploaded :
        covers_all_states(parts) ? std::vector<PartRange>() : client.list_parts(name)) {
+    if (uploaded.is_shard()) return;
     const auto next = std::ranges::partition_point(
         parts, [&](const Part& part) { return part.range.first_state < uploaded.first_state; });
     // Empty parts may precede it.
@@ -226,16 +226,12 @@ void validate_joint_coverage(ApiClient& client, const std::string& name, std::sp
 
 UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
                            const UploadOptions& options, const TransferObserver& observe) {
-  UploadCheck check(client, name, parts);
-  // A check with parts always has an ID, so that a delayed copy cannot mark a later job.
-  PartCheckResult job{options.expected.job_id};
-  if (job.job_id == 0) job = client.check_parts(name, 0, {});
-  if (job.job_id != 0) {
-    options.observe_job_id(job.job_id);
-    check.check_job(job.job_id);
-    job = check.get_result();
-    if (job.has_unknown_symbols && (job.is_sealed || job.part_count > 0)) options.check_unknown_symbols();
-  }
+  std::vector<CheckedFile> files;
+  for (const Part& part : parts) files.push_back({part.path, get_part_range(part)});
+  UploadCheck check(client, name, std::move(files));
+  check.find_and_check_job(options.expected.job_id, options.observe_job_id);
+  const PartCheckResult job = check.get_result();
+  if (job.has_unknown_symbols && (job.is_sealed || job.part_count > 0)) options.check_unknown_symbols();
   std::vector<PartRange> new_runs;
   for (const Part& part : parts) {
     if (!check.is_stored(get_part_range(part))) append_to_runs(new_runs, get_part_range(part));

@@ -6,6 +6,9 @@
 
 namespace dfamin {
 
+/// Enough to hide the round trips and disk syncs of a segment behind the transfer of the others.
+inline constexpr unsigned kUploadConnectionCount = 6;
+
 /// Requires `parts` as from open_parts.
 bool covers_all_states(std::span<const Part> parts);
 
@@ -23,6 +26,7 @@ struct UploadOptions {
   std::function<void(JobId)> observe_job_id = [](JobId /*job_id*/) {};
   /// Is called before any part is sent if the job may have symbol names that it has not stored.
   std::function<void()> check_unknown_symbols = [] {};
+  decltype(ReadOptions::check_labels) check_labels;
 };
 
 struct UploadSummary {

@@ -4,16 +4,24 @@
 
 namespace dfamin {
 
+void UploadCheck::find_and_check_job(JobId job_id, const std::function<void(JobId)>& observe_job_id) {
+  // A check with parts always has an ID, so that a delayed copy cannot mark a later job.
+  if (job_id == 0) job_id = (result_ = client_.check_parts(name_, 0, {})).job_id;
+  if (job_id == 0) return;
+  observe_job_id(job_id);
+  check_job(job_id);
+}
+
 bool UploadCheck::check_job(JobId job_id) {
   const bool was_sealed = result_.is_sealed;
   const std::size_t stored_count = std::exchange(stored_first_states_, {}).size();
   result_.job_id = job_id;
-  std::vector<const Part*> checked_parts;
-  for (const Part& part : parts_) {
+  std::vector<const CheckedFile*> checked_parts;
+  for (const CheckedFile& part : files_) {
     if (part.range.row_count > 0) checked_parts.push_back(&part);
   }
-  if (checked_parts.empty()) checked_parts.push_back(parts_.data());
-  for (std::span<const Part* const> rest = checked_parts; !rest.empty();) {
+  if (checked_parts.empty()) checked_parts.push_back(files_.data());
+  for (std::span<const CheckedFile* const> rest = checked_parts; !rest.empty();) {
     const std::size_t batch_size = std::min(kMaxCheckedPartCount, rest.size());
     check_batch(rest.first(batch_size));
     if (result_.is_sealed || result_.part_count == 0) break;
@@ -22,9 +30,9 @@ bool UploadCheck::check_job(JobId job_id) {
   return result_.is_sealed ? !was_sealed : stored_first_states_.size() > stored_count;
 }
 
-void UploadCheck::check_batch(std::span<const Part* const> batch) {
+void UploadCheck::check_batch(std::span<const CheckedFile* const> batch) {
   PartCheck check;
-  for (const Part* part : batch) check.parts.push_back(get_part_range(*part));
+  for (const CheckedFile* file : batch) check.parts.push_back(file->range);
   result_ = client_.check_parts(name_, result_.job_id, check);
   const std::vector<bool> is_stored = std::exchange(result_.is_stored, {});
   if (!result_.conflict.empty())

@@ -9,12 +9,22 @@ inline PartRange get_part_range(const Part& part) {
   return {part.shape, part.range.first_state, part.range.row_count};
 }
 
-/// What a job has of the parts of one upload.
+/// A part or a shard file.
+struct CheckedFile {
+  std::string path;
+  PartRange range;
+};
+
+/// What a job has of the files of one upload.
 class UploadCheck {
  public:
-  /// Requires `parts` as from open_parts.
-  UploadCheck(ApiClient& client, const std::string& name, std::span<const Part> parts)
-      : client_(client), name_(name), parts_(parts) {}
+  /// Requires at least one file, and ascending ranges.
+  UploadCheck(ApiClient& client, const std::string& name, std::vector<CheckedFile> files)
+      : client_(client), name_(name), files_(std::move(files)) {}
+
+  /// Applies check_job to the job with `job_id`, or for 0 to the one that has the name, if any. First passes
+  /// its ID to `observe_job_id`.
+  void find_and_check_job(JobId job_id, const std::function<void(JobId)>& observe_job_id);
 
   /// Returns whether more parts are stored than before. Throws JobConflictError, which names the file.
   bool check_job(JobId job_id);
@@ -26,11 +36,11 @@ class UploadCheck {
   }
 
  private:
-  void check_batch(std::span<const Part* const> batch);
+  void check_batch(std::span<const CheckedFile* const> batch);
 
   ApiClient& client_;
   const std::string& name_;
-  std::span<const Part> parts_;
+  std::vector<CheckedFile> files_;
   PartCheckResult result_;
   std::vector<StateNumber> stored_first_states_;
 };

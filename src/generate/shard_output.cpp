@@ -25,7 +25,7 @@ struct Records {
 };
 
 Records select_records(const DenseRows64& rows, StateNumber first_state, StateNumber state_count,
-                       PartSelector part) {
+                       PartSelector part, ShardLayout layout) {
   const StateRange owned = part.get_range(state_count);
   Records records;
   for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
@@ -40,6 +40,8 @@ Records select_records(const DenseRows64& rows, StateNumber first_state, StateNu
       if (owned.contains_state(target))
         records.transitions.push_back(
             {id, symbol, UserId{part.index} << kIndexBits | (target - owned.first_state)});
+      else if (layout == ShardLayout::kBySource)
+        records.transitions.push_back({id, symbol, get_user_id(target, state_count, part.count)});
     }
   }
   return records;
@@ -48,7 +50,7 @@ Records select_records(const DenseRows64& rows, StateNumber first_state, StateNu
 }  // namespace
 
 WrittenShard write_generated_shard(const std::string& path, const Generator& generator, PartSelector part,
-                                   unsigned thread_count) {
+                                   ShardLayout layout, unsigned thread_count) {
   if (part.count > kMaxWorkerCount) {
     throw InvalidInputError(fmt::format("{}: shard_count is {}, expected at most {} for generated IDs", path,
                                         part.count, kMaxWorkerCount));
@@ -62,10 +64,13 @@ WrittenShard write_generated_shard(const std::string& path, const Generator& gen
     writer.add_transitions(records.transitions);
   });
   const StateNumber chunk_size = StateNumber{1} << get_chunk_bits(shape);
-  for (StateNumber first_state = 0; first_state < shape.state_count; first_state += chunk_size) {
+  const StateRange range =
+      layout == ShardLayout::kBySource ? part.get_range(shape.state_count) : StateRange{0, shape.state_count};
+  for (StateNumber first_state = range.first_state; first_state < range.get_end_state();
+       first_state += chunk_size) {
     pipeline.submit_task([&, first_state](DenseRows64& rows) {
-      generator.generate_rows(first_state, std::min(chunk_size, shape.state_count - first_state), rows);
-      return select_records(rows, first_state, shape.state_count, part);
+      generator.generate_rows(first_state, std::min(chunk_size, range.get_end_state() - first_state), rows);
+      return select_records(rows, first_state, shape.state_count, part, layout);
     });
   }
   pipeline.drain_results();

@@ -34,7 +34,7 @@ void read_companion_names(Input& input, AttDialect dialect) {
     if (table_paths.empty() && path != kStandardStreamPath) warn_of_unused_tables(path);
     for (const std::string& table_path : table_paths) {
       TextOptions table = read_symbol_table(table_path, dialect);
-      validate_name_count(table.symbol_names, input.parts[0].shape, table_path);
+      validate_name_count(table.symbol_names, {.symbol_count = input.get_symbol_count()}, table_path);
       if (first_table_path.empty()) {
         first_table_path = table_path;
         input.symbol_names = std::move(table.symbol_names);
@@ -75,20 +75,10 @@ void read_shards(Input& input, unsigned thread_count) {
   input.shards = std::make_shared<const ShardMapping>(std::move(mapping));
 }
 
-[[noreturn]] void reject_shards(std::span<const std::string> paths) {
-  constexpr std::size_t kMaxListedPathCount = 4;
-  throw InvalidInputError(
-      fmt::format("{}: a cluster does not take shard files; use dfamin minimize, or first convert all shards "
-                  "of the input "
-                  "on one machine: dfamin convert {}{} -o input.dfa.zst --output-label-table labels.csv",
-                  paths[0], fmt::join(paths.first(std::min(paths.size(), kMaxListedPathCount)), " "),
-                  paths.size() > kMaxListedPathCount ? " ..." : ""));
-}
-
-/// `found` is the result of find_input_files for `paths`.
-Input open_files(std::span<const std::string> paths, const InputFiles& found, const TextOptions& options,
-                 unsigned thread_count) {
-  const auto& [format, files] = found;
+/// Groups shard files if it has a `thread_count`.
+Input open_files(std::span<const std::string> paths, const TextOptions& options,
+                 std::optional<unsigned> thread_count) {
+  const auto [format, files] = find_input_files(paths);
   const std::vector<InputFile> versions(files.begin(), files.end());
   Input input{
       .symbol_names = options.symbol_names, .files = files, .protected_files = options.protected_files};
@@ -101,8 +91,10 @@ Input open_files(std::span<const std::string> paths, const InputFiles& found, co
     input.file_state_count = acceptor.file_state_count;
   } else if (format == InputFormat::kPart) {
     input.parts = open_parts(files);
+  } else if (format == InputFormat::kShard && thread_count) {
+    read_shards(input, *thread_count);
   } else if (format == InputFormat::kShard) {
-    read_shards(input, thread_count);
+    input.shard_files = open_shards(files);
   } else {
     read_edge_lists(input);
     // Unlike a missing part, a missing edge file can leave a valid automaton.
@@ -111,7 +103,7 @@ Input open_files(std::span<const std::string> paths, const InputFiles& found, co
   }
   if (!input.is_att()) {
     if (input.symbol_names.empty()) read_companion_names(input, options.dialect);
-    validate_name_count(input.symbol_names, input.parts[0].shape);
+    validate_name_count(input.symbol_names, {.symbol_count = input.get_symbol_count()});
   }
   // Files that were read one after the other belong together only if all still exist.
   for (const InputFile& file : versions) file.require_unchanged();
@@ -122,14 +114,12 @@ Input open_files(std::span<const std::string> paths, const InputFiles& found, co
 }  // namespace
 
 Input open_input(std::span<const std::string> paths, const TextOptions& options) {
-  const InputFiles found = find_input_files(paths);
-  if (found.format == InputFormat::kShard) reject_shards(paths);
-  return open_files(paths, found, options, /*thread_count=*/1);
+  return open_files(paths, options, std::nullopt);
 }
 
 Input open_local_input(std::span<const std::string> paths, const TextOptions& options,
                        unsigned thread_count) {
-  return open_files(paths, find_input_files(paths), options, thread_count);
+  return open_files(paths, options, thread_count);
 }
 
 }  // namespace dfamin

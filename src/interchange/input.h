@@ -12,14 +12,18 @@ struct Input {
   SymbolNames symbol_names;
   std::optional<StateNumber> file_state_count;  ///< Of AT&T text, before a sink is added.
   std::shared_ptr<const ShardMapping> shards;   ///< Of shard files.
+  std::vector<ShardFile> shard_files;           ///< From open_input, which then returns no part.
   std::vector<std::string> files;
   std::vector<InputFile> protected_files;  ///< Those of the options, and the implicit inputs.
 
+  std::uint32_t get_symbol_count() const {
+    return parts.empty() ? shard_files[0].header.shape.symbol_count : parts[0].shape.symbol_count;
+  }
   bool is_att() const { return file_state_count.has_value(); }
 };
 
 /// Opens the result of find_input_files. Without names in `options`, parts and edge lists have those of the
-/// symbol tables beside them. Throws InvalidInputError, also for shard files, which a cluster cannot group.
+/// symbol tables beside them. Of shard files it reads only the headers. Throws InvalidInputError.
 Input open_input(std::span<const std::string> paths, const TextOptions& options);
 
 /// As open_input, for a command that computes in this process. It groups shard files on `thread_count`

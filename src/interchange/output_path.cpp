@@ -46,11 +46,11 @@ void validate_state_map_extension(const std::string& path) {
   }
 }
 
-void validate_label_table_extension(const std::string& path) {
+void validate_table_extension(const std::string& path, std::string_view name) {
   const auto [format, compression] = parse_file_extension(path);
   if (path == kStandardStreamPath || (format == ".csv" && (compression.empty() || compression == ".zst")))
     return;
-  throw InvalidInputError(fmt::format("{}: a label table must have the extension .csv or .csv.zst", path));
+  throw InvalidInputError(fmt::format("{}: {} must have the extension .csv or .csv.zst", path, name));
 }
 
 void reject_edge_list(const std::string& label_path) {
@@ -120,11 +120,12 @@ void validate_output_paths(const OutputPaths& paths, const TextOptions& options,
     const std::string table = get_symbol_table_path(output_paths.back());
     add_file(table, LinkPolicy::kReplace, is_input(table) || is_same_file(table, options.lossy_table_path));
   }
-  for (const std::string& file : {paths.state_map, paths.report, paths.label_table}) {
+  for (const std::string& file : {paths.state_map, paths.report, paths.label_table, paths.byte_classes}) {
     if (!file.empty()) add_file(file, LinkPolicy::kFollow, is_input(file) || options.is_protected(file));
   }
   validate_state_map_extension(paths.state_map);
-  if (!paths.label_table.empty()) validate_label_table_extension(paths.label_table);
+  if (!paths.label_table.empty()) validate_table_extension(paths.label_table, "a label table");
+  if (!paths.byte_classes.empty()) validate_table_extension(paths.byte_classes, "a table of byte classes");
   if (!paths.report.empty() && fs::path(paths.report).extension() != ".json")
     throw InvalidInputError(fmt::format("{}: a report must have the extension .json", paths.report));
 }

@@ -13,9 +13,10 @@ std::optional<TextFormat> select_output_format(const std::string& path, const Te
 
 struct OutputPaths {
   std::string output;
-  std::string state_map;    ///< Empty for none.
-  std::string report;       ///< Likewise.
-  std::string label_table;  ///< Likewise.
+  std::string state_map;     ///< Empty for none.
+  std::string report;        ///< Likewise.
+  std::string label_table;   ///< Likewise.
+  std::string byte_classes;  ///< Likewise.
 };
 
 /// Finds an unusable path before the work instead of after it. No file of `paths`, label file or symbol table

@@ -78,4 +78,14 @@ ByteClasses read_byte_classes(const std::string& path, std::uint32_t symbol_coun
   return classes;
 }
 
+std::unique_ptr<AtomicFile> write_byte_classes(const std::string& path, const ByteClasses& classes) {
+  LineWriter writer(path, std::make_unique<AtomicFile>(path));
+  writer.write_line(FMT_COMPILE("byte,symbol"));
+  for (unsigned byte = 0; const std::optional<std::uint32_t>& symbol : classes) {
+    if (symbol) writer.write_line(FMT_COMPILE("{},{}"), byte, *symbol);
+    ++byte;
+  }
+  return writer.take_file();
+}
+
 }  // namespace dfamin

@@ -7,11 +7,20 @@
 
 namespace dfamin {
 
+/// What gives the labels and the symbols of an automaton their meaning.
+struct RuleTables {
+  std::optional<LabelTable> label_table;
+  std::optional<ByteClasses> byte_classes;
+};
+
 LabelTable read_label_table(const std::string& path);
 
 /// Returns a complete file, for the caller to commit.
 std::unique_ptr<AtomicFile> write_label_table(const std::string& path, const LabelTable& table);
 
 ByteClasses read_byte_classes(const std::string& path, std::uint32_t symbol_count);
+
+/// Returns a complete file, for the caller to commit.
+std::unique_ptr<AtomicFile> write_byte_classes(const std::string& path, const ByteClasses& classes);
 
 }  // namespace dfamin

@@ -2,6 +2,7 @@
 
 #include "engine/engine.h"
 #include "job/records/checkpoint_store.h"
+#include "job/records/manifests.h"
 
 namespace dfamin {
 
@@ -22,8 +23,24 @@ std::vector<SegmentRef> list_checkpoint_segments(SegmentStore& store, const Segm
   return segments;
 }
 
+std::vector<SegmentRef> list_grouped_segments(SegmentStore& store, const JobRecord& record) {
+  const JobSpecification& job = record.specification;
+  if (job.shards.mapping.size == 0) return {};
+  StoredMapping mapping = read_mapping_manifest(store, job.shards.mapping);
+  std::vector<Dataset> datasets{std::move(mapping.state_ids), std::move(mapping.label_table)};
+  if (!record.has_ended()) {
+    datasets.push_back(std::move(mapping.repetitions));
+    datasets.push_back(read_input_manifest(store, job.initial_checkpoint).automaton.rows);
+  }
+  std::vector<SegmentRef> segments{job.shards.mapping};
+  for (const Dataset& dataset : datasets)
+    std::ranges::transform(dataset, std::back_inserter(segments), &DatasetSegment::segment);
+  return segments;
+}
+
 NamedSegments list_named_segments(SegmentStore& store, const Job& job, LogListing log_listing) {
-  NamedSegments named{job.id, job.record.epoch_number, job.progress.latest_save_number};
+  NamedSegments named{job.id, job.record.epoch_number, job.progress.latest_save_number,
+                      list_grouped_segments(store, job.record)};
   for (const SegmentRef& root : list_checkpoint_roots(job.progress)) {
     try {
       std::ranges::copy(list_checkpoint_segments(store, root, log_listing),

@@ -18,4 +18,7 @@ std::vector<SegmentRef> list_checkpoint_segments(SegmentStore& store, const Segm
 /// Lists the segments of all checkpoints of `job`, except for those of a lost fallback.
 NamedSegments list_named_segments(SegmentStore& store, const Job& job, LogListing log_listing);
 
+/// Returns those segments from the grouping of shard files that the job still needs.
+std::vector<SegmentRef> list_grouped_segments(SegmentStore& store, const JobRecord& record);
+
 }  // namespace dfamin

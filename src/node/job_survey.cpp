@@ -161,11 +161,14 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
     if (stage == JobStage::kUploading) {
       store.add_segments(read_part_segments(store, parts));
     } else if (stage == JobStage::kSealed) {
+      const JobSpecification& input = job.record.specification;
       store.add_segments(
-          read_input_manifest(store, job.record.specification.initial_checkpoint).automaton.rows);
+          read_input_manifest(store, input.has_shards() ? input.shards.records : input.initial_checkpoint)
+              .automaton.rows);
     } else if (stage == JobStage::kComplete) {
       add_result(store, read_result_manifest(store, job.record.result));
     }
+    if (stage != JobStage::kAbandoned) store.add_segments(list_grouped_segments(store, job.record));
   });
   const SegmentSurvey irreplaceable = survey;
   if (data == SurveyedData::kAll)
@@ -182,7 +185,9 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
     // The segments of a job that has moved on may have been deleted.
     const std::optional<Job> current = find_job(node.etcd, job.name);
     if (!current || current->id != job.id) return {JobStage::kAbandoned};
-    if (get_stage(*current) != stage) return survey_job(node, *current, data, stop_token);
+    if (get_stage(*current) != stage ||
+        current->record.specification.shards.mapping != job.record.specification.shards.mapping)
+      return survey_job(node, *current, data, stop_token);
   }
   survey.has_lost_segment = irreplaceable.has_lost_segment;
   survey.has_segment_lost_elsewhere = irreplaceable.has_segment_lost_elsewhere;

@@ -26,6 +26,7 @@ struct RowOperations {
   std::uint64_t (*read_part_pieces)(const Part&, const ReadOptions&,
                                     const std::function<void(const Piece&)>&);
   std::uint64_t (*read_wide_rows)(const Part&, const ReadOptions&, const WideRowVisitor&);
+  Buffer<StateNumber> (*list_piece_states)(const Shape&, const Piece&);
   std::uint64_t (*digest_excluded_rows)(const Shape&, const Piece&, StateRange, DigestFormula);
   std::unique_ptr<PartSink> (*create_part_writer)(const std::string& path, const Shape&, StateRange,
                                                   unsigned thread_count, std::unique_ptr<AtomicFile>,

@@ -3,6 +3,7 @@
 #include "rows/part_reader.h"
 #include "rows/row_codec.h"
 #include "rows/row_digest.h"
+#include "rows/row_set.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -46,6 +47,12 @@ std::uint64_t read_wide_rows(const Part& part, const ReadOptions& options, const
       [&](InputPiece piece) {
         visit(piece.range.first_state, convert_rows<std::uint64_t>(std::move(piece.rows)));
       });
+}
+
+Buffer<StateNumber> list_piece_states(const Shape& shape, const Piece& piece) {
+  Buffer<StateNumber> states(piece.row_count);
+  std::ranges::copy(RowSetCodec(shape).decode_piece(piece).states, states.begin());
+  return states;
 }
 
 std::uint64_t digest_excluded_rows(const Shape& shape, const Piece& piece, StateRange range,

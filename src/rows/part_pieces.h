@@ -16,6 +16,9 @@ std::uint64_t read_part_pieces(const Part& part, const ReadOptions& options,
 /// Passes the rows to `visit` in state order on the calling thread.
 std::uint64_t read_wide_rows(const Part& part, const ReadOptions& options, const WideRowVisitor& visit);
 
+/// Returns the state of each row of `piece`, which may be permuted. Throws CorruptDataError.
+Buffer<StateNumber> list_piece_states(const Shape& shape, const Piece& piece);
+
 /// Returns digest_rows of those rows of `piece`, encoded by encode_rows, that are outside of `range`. Throws
 /// CorruptDataError.
 std::uint64_t digest_excluded_rows(const Shape& shape, const Piece& piece, StateRange range,

@@ -124,11 +124,15 @@ HttpResponse get_symbols(JobService& service, RouteRequest& request) {
 }
 
 HttpResponse store_segment(JobService& service, RouteRequest& request) {
-  const PartRange part{.shape = {.state_count = parse_parameter<StateNumber>(request, "state_count"),
-                                 .symbol_count = parse_parameter<std::uint32_t>(request, "symbol_count"),
-                                 .start_state = parse_parameter<StateNumber>(request, "start_state")},
-                       .first_state = parse_parameter<StateNumber>(request, "first_state"),
-                       .row_count = parse_parameter<StateNumber>(request, "row_count")};
+  PartRange part{.shape = {.state_count = parse_parameter<StateNumber>(request, "state_count"),
+                           .symbol_count = parse_parameter<std::uint32_t>(request, "symbol_count"),
+                           .start_state = parse_parameter<StateNumber>(request, "start_state")},
+                 .first_state = parse_parameter<StateNumber>(request, "first_state"),
+                 .row_count = parse_parameter<StateNumber>(request, "row_count")};
+  if (request.query.contains("start_id")) {
+    part.shard_shape = {part.shape.symbol_count, parse_parameter<std::uint32_t>(request, "state_count"),
+                        parse_parameter<UserId>(request, "start_id"), parse_flag(request, "flags")};
+  }
   return make_json_response(service.store_segment(request.job_name, parse_job_id(request), part,
                                                   parse_parameter<std::uint64_t>(request, "checksum"),
                                                   std::move(request.body)));
@@ -229,13 +233,15 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/jobs/{name}/segments", store_segment, RequestClass::kTransfer, kMaxSegmentBytes},
     {"GET", "/v1/jobs/{name}/parts", list_parts, RequestClass::kTransfer},
     {"GET", "/v1/jobs/{name}/symbols", get_symbols, RequestClass::kTransfer},
-    {"POST", "/v1/jobs/{name}/symbols", store_symbols, RequestClass::kTransfer, kMaxSymbolContentSize},
+    {"POST", "/v1/jobs/{name}/symbols", store_symbols, RequestClass::kTransfer, kMaxSegmentBytes},
     {"POST", "/v1/jobs/{name}/parts", finish_parts, RequestClass::kControl, kMaxPartListSize},
     {"POST", "/v1/jobs/{name}/refusals", record_refusal, RequestClass::kControl, kMaxSmallBodySize},
     {"POST", "/v1/jobs/{name}/submit", submit_job},
     {"POST", "/v1/jobs/{name}/cancel", cancel_job},
     {"GET", "/v1/jobs/{name}/rows", read_result<ResultDataset::kRows>, RequestClass::kTransfer},
     {"GET", "/v1/jobs/{name}/state-map", read_result<ResultDataset::kStateMap>, RequestClass::kTransfer},
+    {"GET", "/v1/jobs/{name}/state-ids", read_result<ResultDataset::kStateIds>, RequestClass::kTransfer},
+    {"GET", "/v1/jobs/{name}/label-table", read_result<ResultDataset::kLabelTable>, RequestClass::kTransfer},
 };
 
 }  // namespace

@@ -165,7 +165,9 @@ Markup render_upload(JobService& service, const json& job) {
       "{}</p></section>",
       format_field(job, "name"), render_job_state(job), render_reasons(job), estimate_fraction(job),
       render_progress(job), format_count(part_count),
-      has_gap ? fmt::format("The first state outside them is {}.", format_count(first_missing_state)) : "");
+      has_gap ? fmt::format("The first {} outside them is {}.",
+                            last_part.is_shard() ? "shard_index" : "state", format_count(first_missing_state))
+              : "");
 }
 
 Markup render_selected_job(JobService& service, const json& jobs, const std::string& selected_name) {

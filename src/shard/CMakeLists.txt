@@ -1,1 +1,1 @@
-dfamin_add_id_module(LIBRARIES dfamin_rows dfamin_collective COMPILED_ONCE placement.cpp range_reader.cpp rank_speeds.cpp)
+dfamin_add_id_module(LIBRARIES dfamin_rows dfamin_collective COMPILED_ONCE placement.cpp range_reader.cpp rank_speeds.cpp segment_scan.cpp)

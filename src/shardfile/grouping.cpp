@@ -2,8 +2,6 @@
 // table, so the order and the skew of the records matter to neither memory nor the balance of the threads.
 #include "shardfile/grouping.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/types/span.h>
 #include <fmt/core.h>
 
 #include "automaton/table_memory.h"
@@ -13,6 +11,7 @@
 #include "shardfile/grouping_check.h"
 #include "shardfile/id_collection.h"
 #include "shardfile/record_stream.h"
+#include "shardfile/rule_sets.h"
 
 namespace dfamin {
 namespace {
@@ -79,10 +78,7 @@ DenseRows32 allocate_rows(const ShardFile& shard, std::size_t state_count, unsig
 }
 
 [[noreturn]] void reject_conflict(const ShardFile& shard, const TransitionRecord& record, UserId other_id) {
-  throw InvalidInputError(
-      fmt::format("{}: state {}: conflict on symbol {}: target is {}, but another record has {}", shard.path,
-                  format_user_id(record.source_id), record.symbol, format_user_id(record.target_id),
-                  format_user_id(other_id)));
+  throw InvalidInputError(fmt::format("{}: {}", shard.path, describe_conflict(record, other_id)));
 }
 
 /// Thread-safe for one `rows`.
@@ -130,31 +126,13 @@ Buffer<std::uint64_t> distribute_records(std::span<const ShardFile> shards, std:
 /// Sets the `labels` of the states that have `matches`, and returns their meaning.
 LabelTable assign_labels(Buffer<std::uint64_t> matches, std::span<Label> labels) {
   sort_distinct_keys(matches);
-  Buffer<RuleId> rule_ids(matches.size());
-  std::ranges::transform(matches, rule_ids.begin(), get_low);
-
-  // The sets are numbered from 1 in order of appearance, and then renumbered.
-  using RuleSet = absl::Span<const RuleId>;
-  absl::flat_hash_map<RuleSet, Label> set_numbers;
-  for (std::size_t first = 0, end = 0; first < matches.size(); first = end) {
-    const std::uint32_t state = get_high(matches[first]);
-    while (end < matches.size() && get_high(matches[end]) == state) ++end;
-    if (state >= labels.size()) throw InvalidInputError("a shard file changed while it was read");
-    labels[state] =
-        set_numbers.try_emplace(RuleSet(&rule_ids[first], end - first), set_numbers.size() + 1).first->second;
-  }
-  matches = {};
-  std::vector<std::pair<RuleSet, Label>> sets(set_numbers.begin(), set_numbers.end());
-  set_numbers = {};
-  std::ranges::sort(sets);
-  LabelTable table;
-  Buffer<Label> set_labels(sets.size() + 1, 0);
-  for (Label label = 1; const auto& [rules, set_number] : sets) {
-    for (const RuleId rule_id : rules) table.add_rule(label, rule_id);
-    set_labels[set_number] = label++;
-  }
-  for (Label& label : labels) label = set_labels[label];
-  return table;
+  if (!matches.empty() && get_high(matches.back()) >= labels.size())
+    throw InvalidInputError("a shard file changed while it was read");
+  RuleSetIndex sets;
+  sets.add_matches(std::exchange(matches, {}), labels);
+  SortedRuleSets sorted = sets.sort_sets();
+  for (Label& label : labels) label = sorted.labels[label];
+  return std::move(sorted.table);
 }
 
 /// Adds the dead state if a transition is missing.
@@ -172,11 +150,10 @@ void complete_rows(const ShardFile& shard, std::span<const UserId> state_ids, un
   if (missing_count == 0) return;
   if (!is_allowed) {
     const std::size_t cell = std::ranges::find(rows.targets, dead_state) - rows.targets.begin();
-    throw InvalidInputError(fmt::format(
-        "{}: state {}: transition on symbol {} is missing from all shards ({} missing in total); if missing "
-        "transitions lead to a dead state, set flags to 1",
-        shard.path, format_user_id(state_ids[cell / rows.symbol_count]), cell % rows.symbol_count,
-        missing_count.load()));
+    throw InvalidInputError(
+        fmt::format("{}: {}", shard.path,
+                    describe_missing_transition(state_ids[cell / rows.symbol_count], cell % rows.symbol_count,
+                                                missing_count)));
   }
   rows.resize_rows(state_ids.size() + 1, rows.symbol_count);
   rows.labels[dead_state] = 0;

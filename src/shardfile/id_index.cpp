@@ -41,6 +41,14 @@ std::uint32_t IdIndex::probe_slots(UserId id, std::size_t slot) const {
   return slots_[slot].index;
 }
 
+void IdIndex::find_indexes(std::span<const UserId> ids, Buffer<std::uint32_t>& indexes) const {
+  indexes.resize(ids.size());
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    __builtin_prefetch(&slots_[get_first_slot(ids[std::min(index + kBatchSize / 2, ids.size() - 1)])]);
+    indexes[index] = find_index(ids[index]);
+  }
+}
+
 void IdIndex::find_endpoints(std::span<const TransitionRecord> records, Buffer<Endpoints>& endpoints) const {
   endpoints.resize(records.size());
   std::array<std::pair<std::size_t, std::size_t>, kBatchSize> first_slots;

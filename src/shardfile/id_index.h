@@ -22,6 +22,9 @@ class IdIndex {
   /// Returns kAbsent if `id` is not in the array.
   std::uint32_t find_index(UserId id) const { return probe_slots(id, get_first_slot(id)); }
 
+  /// Replaces `indexes` by find_index of each of `ids`, and overlaps the cache misses.
+  void find_indexes(std::span<const UserId> ids, Buffer<std::uint32_t>& indexes) const;
+
   /// Replaces `endpoints` by one element for each of `records`, and overlaps the cache misses.
   void find_endpoints(std::span<const TransitionRecord> records, Buffer<Endpoints>& endpoints) const;
 

@@ -18,7 +18,7 @@ constexpr std::uint64_t kMinBytesPerThread = 1 << 20;
 /// Divides one file among threads. The file is open only while it is read.
 class ShardCursor {
  public:
-  ShardCursor(const ShardFile& shard, bool needs_digest) : shard_(shard), needs_digest_(needs_digest) {}
+  ShardCursor(const ShardFile& shard, const ScanOptions& options) : shard_(shard), options_(options) {}
 
   /// Passes the next block to `visit`. Returns false if none is left, or if another thread has failed to read
   /// one.
@@ -36,11 +36,11 @@ class ShardCursor {
     const StreamSlice slice = take_slice(has_matches);
     const auto read_bytes = [&] { return slice.read_elements<std::byte>(0, slice.get_size(), scratch); };
     ByteSpan bytes;
-    if (hash_) hash_->add_bytes(bytes = read_bytes());
+    if (hash_) hash_bytes(bytes = read_bytes());
     is_closed_ = false;
     lock.unlock();
 
-    if (!needs_digest_) bytes = read_bytes();
+    if (!options_.needs_digest) bytes = read_bytes();
     RecordBlock block{shard_};
     has_matches ? view_records(bytes, block.matches) : view_records(bytes, block.transitions);
     validate_transitions(shard_, block.transitions);
@@ -59,7 +59,14 @@ class ShardCursor {
   void open_stream() {
     stream_ = std::make_shared<PartStream>(InputFile(shard_.path, shard_.version));
     const std::string header = stream_->take_text(kShardHeaderSize);
-    if (needs_digest_) hash_.emplace().add_bytes(std::as_bytes(std::span(header)));
+    if (!options_.needs_digest) return;
+    hash_.emplace();
+    hash_bytes(std::as_bytes(std::span(header)));
+  }
+
+  void hash_bytes(ByteSpan bytes) {
+    if (hash_) hash_->add_bytes(bytes);
+    if (options_.hash_bytes) options_.hash_bytes(bytes);
   }
 
   StreamSlice take_slice(bool has_matches) {
@@ -83,7 +90,7 @@ class ShardCursor {
   }
 
   const ShardFile& shard_;
-  bool needs_digest_;
+  const ScanOptions& options_;
 
   std::mutex mutex_;  ///< Guards the fields below.
   bool is_closed_ = false;
@@ -100,7 +107,7 @@ std::uint64_t scan_records(std::span<const ShardFile> shards, const ScanOptions&
   std::deque<ShardCursor> cursors;
   double total_bytes = 0;
   for (const ShardFile& shard : shards) {
-    cursors.emplace_back(shard, options.needs_digest);
+    cursors.emplace_back(shard, options);
     total_bytes += static_cast<double>(shard.header.get_record_bytes());
   }
   const auto thread_count =

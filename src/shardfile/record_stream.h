@@ -20,6 +20,8 @@ struct ScanOptions {
   unsigned thread_count = 1;
   /// Then only one thread at a time reads each file, as is always the case for a compressed one.
   bool needs_digest = false;
+  /// If set, it receives the bytes that the digest covers, those of each file in order.
+  std::function<void(ByteSpan)> hash_bytes;
 };
 
 /// Passes all records of `shards` to visitors, concurrently and in no particular order. Each thread gets its

@@ -181,6 +181,20 @@ void validate_transitions(const ShardFile& shard, std::span<const TransitionReco
   }
 }
 
+std::string describe_conflict(const TransitionRecord& record, UserId other_target_id) {
+  return fmt::format("state {}: conflict on symbol {}: target is {}, but another record has {}",
+                     format_user_id(record.source_id), record.symbol, format_user_id(record.target_id),
+                     format_user_id(other_target_id));
+}
+
+std::string describe_missing_transition(UserId source_id, std::size_t symbol, std::uint64_t missing_count) {
+  return fmt::format(
+      "state {}: transition on symbol {} is missing from all shards{}; if missing transitions lead to a dead "
+      "state, set flags to 1",
+      format_user_id(source_id), symbol,
+      missing_count == 0 ? "" : fmt::format(" ({} missing in total)", missing_count));
+}
+
 std::string format_user_id(UserId id) {
   return id <= UINT32_MAX ? std::to_string(id) : fmt::format("{0} ({0:#x})", id);
 }

@@ -82,6 +82,11 @@ void validate_shard_size(const ShardFile& shard, std::uint64_t size, bool is_tru
 /// Checks the symbols of `records`.
 void validate_transitions(const ShardFile& shard, std::span<const TransitionRecord> records);
 
+// These return messages about the records of all files together.
+std::string describe_conflict(const TransitionRecord& record, UserId other_target_id);
+/// `missing_count` is 0 if it is unknown.
+std::string describe_missing_transition(UserId source_id, std::size_t symbol, std::uint64_t missing_count);
+
 /// Returns `id` for a message: in decimal, and also in hexadecimal if it exceeds 32 bits.
 std::string format_user_id(UserId id);
 

@@ -16,6 +16,7 @@
 #include "rows/row_codec.h"
 #include "rows/row_set.h"
 #include "rows/stored_automaton.h"
+#include "shardfile/shard_piece.h"
 #include "storage/fragment_record.h"
 #include "tests/records/sample_records.h"
 #include "tests/support/temporary_directory.h"
@@ -108,6 +109,32 @@ TEST_F(GoldenTest, ResultManifest) {
     EXPECT_TRUE(copy_bytes(manifest.row_index) == copy_bytes(kDataset));
     EXPECT_TRUE(copy_bytes(manifest.state_map_index) == copy_bytes(Dataset{kDataset[1]}));
   }
+}
+
+TEST_F(GoldenTest, ShardPiece) {
+  const ShardPiece expected{{7, UINT64_MAX}, {2, 3}, {0, 1, 0}, {4, 1}, {UserId{3} << 40, 7}};
+  const Bytes encoded = encode_shard_piece(expected);
+  read_current_file("shard-piece", read_piece_header(encoded).version, encoded);
+  for (const Bytes& golden : read_all_versions("shard-piece")) {
+    ShardPiece piece;
+    decode_shard_piece(golden, kShape.symbol_count, piece);
+    EXPECT_TRUE(encode_shard_piece(piece) == encoded);
+    EXPECT_EQ(checksum_piece(piece), 0x16304858F56E6D34U);
+  }
+}
+
+TEST_F(GoldenTest, ShardMapping) {
+  const Buffer<UserId> ids{7, UINT64_MAX};
+  LabelTable table;
+  for (const RuleId rule_id : {0U, UINT32_MAX}) table.add_rule(1, rule_id);
+  expect_unchanged("mapping-manifest", 1,
+                   load_bytes(write_mapping_manifest(store, {2, 1, kDataset, {kDataset[1]}})));
+  EXPECT_TRUE(decode_id_piece({0, 2, share_bytes(read_current_file("id-piece", 1, encode_id_piece(ids)))}) ==
+              ids);
+  LabelTable decoded;
+  decode_label_piece(
+      {0, 1, share_bytes(read_current_file("label-piece", 1, encode_label_piece(table, 1, 1)))}, 1, decoded);
+  EXPECT_TRUE(std::ranges::equal(decoded.find_rules(1), table.find_rules(1)));
 }
 
 /// The other versions of `name` are those of earlier engines, whose jobs recompute from their inputs.

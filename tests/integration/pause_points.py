@@ -46,7 +46,8 @@ class JobPause:
                 return None
             if self._condition["is_save"]:
                 return status["committed_round"] >= position["round"] and status
-            return status["phase"] == position["phase"] and status["round"] >= position["round"] and status
+            phase = "load" if status["phase"] == "grouping" else status["phase"]  # As the ranks name it.
+            return phase == position["phase"] and status["round"] >= position["round"] and status
 
         return wait_until(get_paused_status)
 

@@ -109,6 +109,8 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
     for operation_id in ["read_rows", "read_state_map"]:
         call(operation_id, first_state=0, end_state=1, **job)
         call(operation_id, status=400, first_state=0, end_state=2**32 - 1, **job)
+    for operation_id in ["read_state_ids", "read_label_table"]:
+        call(operation_id, status=400, first_state=0, end_state=1, **job)
     for operation_id in ["list_jobs", "get_cluster_status", "get_metrics", "get_status_page",
                          "get_style_sheet", "get_script"]:
         call(operation_id)

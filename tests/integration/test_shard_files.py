@@ -2,7 +2,6 @@
 
 import gzip
 import random
-import shlex
 import struct
 import subprocess
 from dataclasses import replace
@@ -232,16 +231,6 @@ def test_unusable_outputs_are_refused(dfamin, tmp_path, shard_path, output, tabl
 def test_verify_explains_wrong_output(dfamin, tmp_path, shard_path, rows, start_state, reason):
     output = write_table(tmp_path / "output.dfa", rows, start_state)
     assert reason in dfamin.run("verify", "--input", shard_path, "--output", output, exit_code=1).stderr
-
-
-def test_cluster_commands_give_a_convert_command_that_works(cluster, job_name, shard_path, monkeypatch):
-    monkeypatch.chdir(shard_path.parent.parent)
-    for arguments in (["upload", job_name], ["submit", job_name],
-                      ["estimate", "--nodes", 3, "--memory-mib", 1024]):
-        message = cluster.run(*arguments, shard_path, exit_code=2).stderr
-        assert "a cluster does not take shard files" in message
-    cluster.run(*shlex.split(message[message.index("convert /"):]))
-    assert cluster.run_json("submit", job_name, "input.dfa.zst", "--wait")["minimal_state_count"] == 2
 
 
 @pytest.mark.parametrize("family, state_count, shard_count",

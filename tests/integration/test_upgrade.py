@@ -14,6 +14,7 @@ from earlier_releases import MISSING_BINARY_MESSAGE, RELEASE_DIRECTORY, RELEASES
 from local_cluster import BINARY, LocalCluster, run_program, wait_until
 from make_release_fixture import FURTHER_STATES, INPUTS, NODE_COUNT, hash_download
 from reference_digest import compute_digest
+from reference_shards import Records, encode_shard
 from small_automata import write_text
 
 
@@ -204,6 +205,10 @@ def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path, r
             table = nodes.cluster.run("cluster", "status", exit_code=None).stdout
             assert [row.split()[2] for row in table.splitlines()[1:4]] == [version, release, release]
         assert nodes.cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
+        if release == "0.4.0":
+            (tmp_path / "a.shard").write_bytes(encode_shard(Records(1, 0, 1)))
+            error = nodes.cluster.run("upload", "shards", "a.shard", exit_code=1).stderr
+            assert "finish its upgrade" in error
         nodes.restart_node(1, BINARY)
         nodes.wait_for_states(standby, standby, old)
         nodes.restart_node(2, BINARY)

@@ -95,6 +95,11 @@ ProgressRecord ProgressRecord::make_next_attempt() const {
       .latest_save_number = latest_save_number, .advanced_at = advanced_at, .phase_seconds = phase_seconds};
 }
 
+void attribute_load_to_grouping(std::map<std::string, double>& phase_seconds) {
+  if (const auto load = phase_seconds.extract(std::string(get_phase_name(Phase::kLoad))))
+    phase_seconds[std::string(kGroupingPhaseName)] += load.mapped();
+}
+
 std::string truncate_message(const std::string& message) {
   return message.size() > kMaxMessageLength ? message.substr(0, kMaxMessageLength) + "..." : message;
 }

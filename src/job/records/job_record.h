@@ -70,7 +70,19 @@ struct Recovery {
   double time = 0;
 };
 
-/// Fixed when the job is sealed, except for `priority`.
+/// The input of a job of shard files. Its first epoch groups their records into rows, and ends by entering
+/// those in the JobSpecification. See docs/shard-grouping.md.
+struct ShardSpecification {
+  ShardShape shape;    ///< Zero for any other job.
+  SegmentRef records;  ///< Holds the InputManifest of the records.
+  SegmentRef mapping;  ///< Holds the StoredMapping. Of size 0 until the records are grouped.
+  StateNumber id_count = 0;
+  std::uint64_t label_count = 0;
+  bool is_invalid = false;  ///< The job has failed, because the records are no automaton.
+};
+
+/// Fixed when the job is sealed, except for `priority`. For shard files, `shape` and the estimates are
+/// guesses until the grouping.
 struct JobSpecification {
   Shape shape;
   SegmentRef initial_checkpoint;  ///< Holds the InputManifest.
@@ -89,7 +101,10 @@ struct JobSpecification {
   std::int32_t priority = 0;
   Revision queue_position = 0;
   bool has_metadata_segments = false;  ///< The job had symbol names or member lists at its seal.
+  ShardSpecification shards;
 
+  bool has_shards() const { return shards.shape.shard_count != 0; }
+  bool needs_grouping() const { return has_shards() && shards.mapping.size == 0; }
   std::uint64_t get_transition_count() const { return std::uint64_t{shape.state_count} * shape.symbol_count; }
 };
 
@@ -266,6 +281,10 @@ struct Job {
   std::optional<std::string> legacy_symbol_hash;  ///< See legacy_submission.h.
 };
 
+/// The grouping runs as Phase::kLoad of its own epochs. This gives that time the name that users see.
+void attribute_load_to_grouping(std::map<std::string, double>& phase_seconds);
+inline constexpr std::string_view kGroupingPhaseName = "grouping";
+
 /// Shortens text that goes into a record.
 std::string truncate_message(const std::string& message);
 
@@ -284,11 +303,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemoryHistory, reduction_count, 
                                                 oom_kill_count, oom_kill_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointRef, segment, round, phase)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardSpecification, shape, records, mapping, id_count, label_count,
+                                   is_invalid)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial_checkpoint, input_checksum,
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
                                                 in_memory_bytes, storage_bytes, extra_storage_bytes,
                                                 scratch_bytes, requested_worker_count, jump_mode, id_width,
-                                                priority, queue_position, has_metadata_segments)
+                                                priority, queue_position, has_metadata_segments, shards)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     JobRecord, job_id, creation_position, hash_key, state, reason, digest_formula, records_symbol_names,
     specification, attempt, rejection_count, plan, memory, retry_at, is_requeued, interruption, recoveries,

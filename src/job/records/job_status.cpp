@@ -38,6 +38,7 @@ std::map<std::string, double> collect_phase_seconds(const Job& job, double now) 
             : phase == Phase::kDone ? "load"
                                     : phase_name] += std::max(0.0, other_seconds);
   }
+  if (record.specification.needs_grouping()) attribute_load_to_grouping(seconds);
   seconds["upload"] = measure_interval(record.created_at, record.submitted_at);
   if (record.submitted_at > 0) seconds["queue"] += measure_interval(record.submitted_at, record.started_at);
   return seconds;
@@ -93,6 +94,19 @@ std::string describe_refused_input(const Job& job) {
          "identifies the input clears this";
 }
 
+/// Until the records are grouped, the job has only a guess of its size.
+void add_shard_fields(const JobSpecification& specification, nlohmann::json& status) {
+  const ShardSpecification& shards = specification.shards;
+  const bool is_grouped = shards.mapping.size != 0;
+  status.update({{"shard_count", include_if(specification.has_shards(), shards.shape.shard_count)},
+                 {"id_count", include_if(is_grouped, shards.id_count)},
+                 {"label_count", include_if(is_grouped, shards.label_count)},
+                 {"has_invalid_input", shards.is_invalid}});
+  if (!specification.needs_grouping()) return;
+  status["state_count"] = 0;
+  if (!status.at("phase").is_null()) status["phase"] = kGroupingPhaseName;
+}
+
 }  // namespace
 
 nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double now) {
@@ -109,7 +123,7 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
   for (const auto& entry : phase_seconds) elapsed_seconds += entry.second;
   const double idle_seconds = std::max(0.0, now - progress.advanced_at);
   const TimeEstimate estimate = estimate_time_left(job, snapshot, phase_seconds, idle_seconds);
-  return {
+  nlohmann::json status = {
       {"name", job.name},
       {"job_id", job.id},
       {"revision", job.get_status_revision()},
@@ -163,13 +177,20 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
       {"minimal_start_state", include_if(is_complete, record.minimal_shape.start_state)},
       {"digest", include_if(is_complete, format_digest(record.digest))},
   };
+  add_shard_fields(record.specification, status);
+  return status;
 }
 
 void add_upload_progress(const UploadProgress& upload, nlohmann::json& status) {
-  status["state_count"] = upload.shape.state_count;
   status["symbol_count"] = upload.shape.symbol_count;
-  status["uploaded_state_count"] = upload.row_count;
-  status["finished_state_count"] = upload.finished_row_count;
+  if (upload.has_shards) {
+    status["shard_count"] = upload.shape.state_count;
+    status["finished_shard_count"] = upload.finished_row_count;
+  } else {
+    status["state_count"] = upload.shape.state_count;
+    status["uploaded_state_count"] = upload.row_count;
+    status["finished_state_count"] = upload.finished_row_count;
+  }
   status["last_progress_at"] = include_if(upload.activity_time > 0, upload.activity_time);
 }
 

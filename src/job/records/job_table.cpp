@@ -151,6 +151,11 @@ Job read_job(EtcdClient& etcd, const std::string& name, JobId job_id) {
 }
 
 void require_not_abandoned(const Job& job) {
+  // A small job can fail before its submission is answered.
+  if (job.record.specification.shards.is_invalid) {
+    throw InvalidInputError(
+        fmt::format("job {} has failed: {}; delete it to use its name again", job.name, job.record.reason));
+  }
   if (job.record.has_ended() && job.record.state != JobState::kComplete) {
     throw JobRefusedError(fmt::format("job {} has the state {}; delete it to use its name again", job.name,
                                       get_state_name(job.record.state)));

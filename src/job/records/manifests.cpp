@@ -12,6 +12,7 @@ namespace {
 
 constexpr FormatVersion kInputFormat{"input manifest", 3, 1};
 constexpr FormatVersion kResultFormat{"result manifest", 3, 1};
+constexpr FormatVersion kMappingFormat{"mapping manifest", 1};
 constexpr std::uint32_t kId32Version = 2;
 constexpr std::size_t kVersion1ResultPadding = 148;
 
@@ -42,6 +43,25 @@ SegmentRef write_result_manifest(SegmentStore& store, const ResultManifest& mani
   write_dataset(writer, manifest.row_index, width);
   write_dataset(writer, manifest.state_map_index, width);
   return SliceWriter(store, Retention::kResult).write_slices(writer.take_bytes());
+}
+
+SegmentRef write_mapping_manifest(SegmentStore& store, const StoredMapping& mapping) {
+  ByteWriter writer;
+  writer.write_value(kMappingFormat.current);
+  writer.write_value(mapping.id_count);
+  writer.write_value(mapping.label_count);
+  for (const Dataset* dataset : {&mapping.state_ids, &mapping.label_table, &mapping.repetitions})
+    write_dataset(writer, *dataset, IdWidth::k64);
+  return SliceWriter(store, Retention::kResult).write_slices(writer.take_bytes());
+}
+
+StoredMapping read_mapping_manifest(SegmentStore& store, const SegmentRef& segment) {
+  const Bytes encoded = read_slices(store, segment);
+  ByteReader reader(encoded);
+  kMappingFormat.require_readable(reader.read_value<std::uint32_t>());
+  return {reader.read_value<StateNumber>(), reader.read_value<std::uint64_t>(),
+          read_dataset(reader, IdWidth::k64), read_dataset(reader, IdWidth::k64),
+          read_dataset(reader, IdWidth::k64)};
 }
 
 InputManifest read_input_manifest(SegmentStore& store, const SegmentRef& segment) {

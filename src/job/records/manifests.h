@@ -1,11 +1,11 @@
 // The roots of a job's irreplaceable data. Unlike a checkpoint, they stay readable in every later version.
 #pragma once
 
-#include "automaton/dataset.h"
+#include "shardfile/stored_mapping.h"
 
 namespace dfamin {
 
-/// The input of a sealed job.
+/// The input of a sealed job. That of shard files has their segments, and the record checksum.
 struct InputManifest {
   StoredAutomaton automaton;
   std::uint64_t checksum = 0;  ///< The transition checksum, computed from the user's files.
@@ -22,9 +22,11 @@ struct ResultManifest {
 // These return when the manifest is durable.
 SegmentRef write_input_manifest(SegmentStore& store, const InputManifest& manifest);
 SegmentRef write_result_manifest(SegmentStore& store, const ResultManifest& manifest);
+SegmentRef write_mapping_manifest(SegmentStore& store, const StoredMapping& mapping);
 
 // These throw CorruptDataError, UnsupportedVersionError or the errors of `store`.
 InputManifest read_input_manifest(SegmentStore& store, const SegmentRef& segment);
 ResultManifest read_result_manifest(SegmentStore& store, const SegmentRef& segment);
+StoredMapping read_mapping_manifest(SegmentStore& store, const SegmentRef& segment);
 
 }  // namespace dfamin

@@ -84,7 +84,14 @@ std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
   descriptions.reserve(runs.size());
   for (const PartRange& run : runs) descriptions.push_back(describe_part(run, "uploaded"));
   try {
-    validate_coverage(descriptions);
+    if (parts.empty() || !parts[0].range.is_shard()) {
+      validate_coverage(descriptions);
+    } else {
+      std::vector<ShardFile> shards(parts.size());
+      std::ranges::transform(parts, shards.begin(),
+                             [](const PartRecord& part) { return describe_shard(part.range, "uploaded"); });
+      validate_shard_coverage(shards);
+    }
   } catch (const InvalidInputError&) {
     read_job(etcd, job.name, job.id);
     throw;
@@ -167,7 +174,9 @@ UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name) {
   std::vector<std::pair<StateNumber, StateNumber>> ranges;
   // Before the parts, because finishing a part deletes its receipts.
   visit_records(etcd, keys.receipt_prefix, [&](const nlohmann::json& batch) {
-    progress.shape = batch.at("part").get<PartRange>().shape;
+    const auto range = batch.at("part").get<PartRange>();
+    progress.shape = range.shape;
+    progress.has_shards = range.is_shard();
     for (const nlohmann::json& receipt : batch.at("receipts"))
       ranges.emplace_back(receipt.at("first_state"), receipt.at("end_state"));
     return true;
@@ -175,6 +184,7 @@ UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name) {
   visit_part_records(etcd, name, 0, [&](const nlohmann::json& fields) {
     const auto range = fields.at("range").get<PartRange>();
     progress.shape = range.shape;
+    progress.has_shards = range.is_shard();
     progress.finished_row_count += range.row_count;
     ranges.emplace_back(range.first_state, range.get_end_state());
     return true;
@@ -224,6 +234,25 @@ PartRecord* NeighboringParts::find_overlap(const PartRange& range) {
   const auto next = std::ranges::upper_bound(
       records, range.first_state, {}, [](const PartRecord& record) { return record.range.get_end_state(); });
   return next != records.end() && next->range.first_state < range.get_end_state() ? &*next : nullptr;
+}
+
+void validate_new_part(const PartRange& part, const PartRange* other, std::string_view other_adjective) {
+  if (other != nullptr && other->is_shard() != part.is_shard())
+    throw InvalidInputError("an input cannot have both shard files and parts");
+  if (!part.is_shard()) {
+    std::vector descriptions{describe_part(part, "new")};
+    if (other != nullptr) descriptions.insert(descriptions.begin(), describe_part(*other, other_adjective));
+    return validate_parts(descriptions);
+  }
+  std::vector descriptions{describe_shard(part, "new")};
+  if (part != make_shard_range(part.shard_shape, descriptions[0].header.shard_index))
+    throw InvalidInputError("the range of a shard file differs from its shard_shape");
+  if (part.shard_shape.shard_count > kMaxPartCount) {
+    throw InvalidInputError(fmt::format("shard_count is {}, expected at most {} for a job",
+                                        part.shard_shape.shard_count, kMaxPartCount));
+  }
+  if (other != nullptr) descriptions.insert(descriptions.begin(), describe_shard(*other, other_adjective));
+  validate_shards(descriptions);
 }
 
 Part describe_part(const PartRange& range, std::string_view adjective) {

@@ -24,6 +24,8 @@ struct PartRecord {
   SegmentRange member_list;             ///< Of size 0 unless the part has several members.
   std::uint64_t run_count = 0;          ///< See estimate_run_count. 0 before release 0.4.0.
   std::uint64_t extra_patch_count = 0;  ///< See estimate_extra_patch_count. Likewise.
+  /// Of a shard file. Its `patch_count` is that of its records, and its `run_count` that of its entries.
+  IdSketch ids;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_state, end_state, piece_count,
@@ -31,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRange, segment, offset, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
                                                 is_hashed, digest, hash, members, member_list, run_count,
-                                                extra_patch_count)
+                                                extra_patch_count, ids)
 
 /// In ascending order, and without their `members`.
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name);
@@ -67,6 +69,7 @@ struct UploadProgress {
   std::uint64_t row_count = 0;           ///< Of the finished parts, and of the saved receipts of the others.
   std::uint64_t finished_row_count = 0;  ///< Of the finished parts only.
   double activity_time = 0;
+  bool has_shards = false;  ///< Then each row is a shard file, and `row_count` has no meaning.
 };
 
 UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name);
@@ -84,6 +87,10 @@ struct NeighboringParts {
 /// however many lie between them. Linearizable.
 NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name,
                                         std::span<const PartRange> ranges);
+
+/// Throws InvalidInputError unless `part` is valid, and can be in one input with `other`, which may be null.
+/// Messages name it as new, and `other` by `other_adjective`.
+void validate_new_part(const PartRange& part, const PartRange* other, std::string_view other_adjective);
 
 /// Returns the argument of validate_parts. Messages name the part by `adjective` and its range.
 Part describe_part(const PartRange& range, std::string_view adjective);

@@ -4,6 +4,7 @@
 
 #include "base/memory_budget.h"
 #include "cluster/membership/voter_selection.h"
+#include "grouping/grouping_resources.h"
 #include "job/scheduler/capacity.h"
 
 namespace dfamin {
@@ -60,8 +61,8 @@ std::optional<std::size_t> count_remaining_doublings(InputStatistics input, std:
 }  // namespace
 
 ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
-                           std::uint64_t memory_limit_bytes) {
-  const ResourceEstimate estimate = estimate_resources(input);
+                           std::uint64_t memory_limit_bytes, std::uint64_t record_bytes) {
+  const ResourceEstimate estimate = estimate_job_resources(input, record_bytes);
   const auto find_limit = [&](std::uint64_t bytes) {
     const auto suffices = [&](std::uint64_t limit_mib) {
       return get_cluster_memory(node_count, limit_mib << 20) >= bytes;
@@ -75,7 +76,8 @@ ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
     });
   };
   DiskDemand disk = get_required_disk(estimate, make_cluster_view(node_count, memory_limit_bytes));
-  disk.stored_bytes += input.input_bytes + input.input_bytes / kInputOverheadDivisor + kMinInputOverheadBytes;
+  const std::uint64_t uploaded_bytes = record_bytes == 0 ? input.input_bytes : record_bytes;
+  disk.stored_bytes += uploaded_bytes + uploaded_bytes / kInputOverheadDivisor + kMinInputOverheadBytes;
   return {find_limit(estimate.memory_bytes),
           find_limit(estimate.in_memory_bytes),
           disk.get_bytes_per_node(node_count, node_count),

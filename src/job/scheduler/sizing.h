@@ -20,7 +20,8 @@ struct ClusterSizing {
   std::optional<std::size_t> remaining_doubling_count;
 };
 
+/// `record_bytes` is as in estimate_job_resources.
 ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
-                           std::uint64_t memory_limit_bytes);
+                           std::uint64_t memory_limit_bytes, std::uint64_t record_bytes = 0);
 
 }  // namespace dfamin

@@ -41,7 +41,7 @@ NeighboringParts find_neighboring_parts(const UploadContext& context, Job& job,
 
 /// Returns why `part` cannot be in one input with `stored`, or an empty string.
 std::string find_contradiction(const PartRange& stored, const PartRange& part) try {
-  validate_parts(std::array{describe_part(stored, "uploaded"), describe_part(part, "new")});
+  validate_new_part(part, &stored, "uploaded");
   return {};
 } catch (const InvalidInputError& error) {
   return error.what();
@@ -53,11 +53,22 @@ std::string describe_overlap(const PartRange& stored, const PartRange& part) {
 
 void require_equal_header(const NodeContext& node, const Job& job, const std::optional<PartRange>& stored,
                           const PartRange& part) {
-  if (stored && stored->shape != part.shape) refuse_input(node, job, find_contradiction(*stored, part));
+  if (stored && !stored->has_shape_of(part)) refuse_input(node, job, find_contradiction(*stored, part));
 }
 
 bool has_member(const PartRecord& record, const PartRange& range) {
   return std::ranges::count(split_into_members({&record, 1}), range, &PartRecord::range) > 0;
+}
+
+std::string describe_different_content(const PartRange& range) {
+  if (range.is_shard()) return fmt::format("the file with shard_index {} has other bytes", range.first_state);
+  return fmt::format("states {} to {} have other rows", range.first_state, range.get_end_state() - 1);
+}
+
+/// Returns a part that the input of a sealed job could have.
+PartRange get_sealed_range(const JobSpecification& job) {
+  return job.has_shards() ? make_shard_range(job.shards.shape, 0)
+                          : PartRange{job.shape, 0, job.shape.state_count};
 }
 
 /// The two may be divided differently.
@@ -74,8 +85,7 @@ void compare_whole_input(const NodeContext& node, const Job& job, const PartList
   RowHash hash;
   for (const FinishedPart* part : parts) hash += part->hash;
   if (hash == total.hash) return;
-  refuse_input(node, job,
-               fmt::format("states 0 to {} have other rows", records.back().range.get_end_state() - 1),
+  refuse_input(node, job, describe_different_content({.row_count = records.back().range.get_end_state()}),
                digest == total.digest);
 }
 
@@ -85,6 +95,7 @@ class PartComparison {
   PartComparison(const NodeContext& node, const Job& job) : node_(node), job_(job) {}
 
   void add_new_part(const FinishedPart& part) {
+    digest_ += part.digest_share;
     for (const SegmentReceipt& receipt : part.receipts) digest_ += receipt.digest;
   }
 
@@ -97,8 +108,7 @@ class PartComparison {
       const auto stored = std::ranges::find(stored_members, member.range, &PartRecord::range);
       if (stored == stored_members.end() || !stored->is_hashed) reject_overlap(part, record);
       if (stored->hash != member.hash && difference_.empty())
-        difference_ = fmt::format("states {} to {} have other rows", member.range.first_state,
-                                  member.range.get_end_state() - 1);
+        difference_ = describe_different_content(member.range);
     }
     uncompared_row_count_ -= part.range.row_count;
     if (std::exchange(last_range_, record.range) == record.range) return;
@@ -144,9 +154,8 @@ PartCheckResult check_part_headers(const UploadContext& context, Job job, const 
                          .has_unknown_symbols = !job.record.records_symbol_names && job.symbol_hash.empty()};
   try {
     if (result.is_sealed) {
-      const Shape& shape = job.record.specification.shape;
       if (!check.parts.empty())
-        require_equal_header(node, job, PartRange{shape, 0, shape.state_count}, check.parts[0]);
+        require_equal_header(node, job, get_sealed_range(job.record.specification), check.parts[0]);
       result.is_stored.resize(check.parts.size(), true);
     } else if (!check.parts.empty()) {
       require_equal_header(node, job, stored.first_part, check.parts[0]);
@@ -168,7 +177,7 @@ NewParts select_new_parts(const UploadContext& context, Job& job, const PartList
   const NodeContext& node = context.node;
   NewParts selected;
   if (parts.empty()) find_neighboring_parts(context, job, {});
-  if (job.record.state != JobState::kUploading && is_whole_input(parts)) {
+  if (job.record.state != JobState::kUploading && is_whole_input(parts) && !parts[0]->range.is_shard()) {
     compare_whole_input(node, job, parts, digest);
     return selected;
   }
@@ -199,8 +208,10 @@ bool check_symbol_names(const NodeContext& node, const Job& job, const std::stri
       job.record.records_symbol_names && (repeats_whole_input || job.record.state != JobState::kUploading);
   if (job.symbol_hash.empty() && !is_final) return true;
   // The digest does not cover the names.
-  refuse_input(node, job, job.symbol_hash.empty() ? "it has no symbol names" : "it has other symbol names",
-               /*is_digest_ambiguous=*/true);
+  refuse_input(
+      node, job,
+      job.symbol_hash.empty() ? "it has no symbol names or tables" : "it has other symbol names or tables",
+      /*is_digest_ambiguous=*/true);
 }
 
 bool is_whole_input(const PartList& parts) {

@@ -91,7 +91,7 @@ void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRe
 }
 
 std::uint64_t sum_input_digest(std::span<const PartRecord> parts) {
-  std::uint64_t digest = digest_shape(parts[0].range.shape);
+  std::uint64_t digest = parts[0].range.is_shard() ? 0 : digest_shape(parts[0].range.shape);
   for (const PartRecord& part : parts) digest += part.digest;
   return digest;
 }

@@ -83,7 +83,13 @@ PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
   }
   std::ranges::sort(stored.segments, {}, &DatasetSegment::first_state);
 
-  StateNumber covered_end = part.range.first_state;
+  // No node sees the bytes of a shard file. Its record checksum shows whether the last segments are missing.
+  if (part.range.is_shard()) {
+    stored.digest = part.digest_share;
+    stored.hash = part.hash;
+    stored.ids = part.ids;
+  }
+  StateNumber covered_end = part.range.is_shard() ? 0 : part.range.first_state;
   const auto require_adjacent = [&](StateNumber state) {
     if (state != covered_end) {
       throw InvalidInputError(
@@ -94,7 +100,8 @@ PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
     require_adjacent(segment.first_state);
     covered_end = segment.end_state;
   }
-  require_adjacent(part.range.get_end_state());
+  if (!part.range.is_shard()) require_adjacent(part.range.get_end_state());
+  if (stored.segments.empty()) require_adjacent(covered_end + 1);
   if (state_hash != position_hash) {
     throw InvalidInputError(fmt::format("part at state {}: its segments repeat a state and lack another",
                                         part.range.first_state));

@@ -43,6 +43,17 @@ std::vector<ResultPiece> convert_response(const Shape& shape, DigestFormula form
   return converted;
 }
 
+bool is_in_mapping(ResultDataset dataset) {
+  return dataset == ResultDataset::kStateIds || dataset == ResultDataset::kLabelTable;
+}
+
+StateNumber count_items(const JobRecord& record, ResultDataset dataset) {
+  const JobSpecification& job = record.specification;
+  if (is_in_mapping(dataset))
+    return dataset == ResultDataset::kStateIds ? job.shards.id_count : job.shards.label_count;
+  return (dataset == ResultDataset::kRows ? record.minimal_shape : job.shape).state_count;
+}
+
 }  // namespace
 
 /// The result index of one dataset, read on demand.
@@ -79,20 +90,33 @@ class ResultReader::PieceIndex {
 
  private:
   void load_segments(SegmentStore& store, StateNumber first_state, StateNumber end_state) {
-    if (!unread_segments_) {
-      ResultManifest manifest = read_result_manifest(store, manifest_);
-      unread_segments_ =
-          std::move(dataset_ == ResultDataset::kRows ? manifest.row_index : manifest.state_map_index);
-    }
+    if (!unread_segments_) unread_segments_ = read_segment_list(store);
     const auto is_needed = [&](const DatasetSegment& segment) {
       return segment.first_state < end_state && first_state < segment.end_state;
     };
     Dataset needed;
     std::ranges::copy_if(*unread_segments_, std::back_inserter(needed), is_needed);
-    for (const VerifiedPiece& piece : read_result_index(store, needed)) {
+    for (const VerifiedPiece& piece : read_entries(store, needed)) {
       pieces_by_end_state_[piece.location.first_state + piece.location.row_count] = piece;
     }
     std::erase_if(*unread_segments_, is_needed);
+  }
+
+  Dataset read_segment_list(SegmentStore& store) const {
+    if (is_in_mapping(dataset_)) {
+      StoredMapping mapping = read_mapping_manifest(store, manifest_);
+      return std::move(dataset_ == ResultDataset::kStateIds ? mapping.state_ids : mapping.label_table);
+    }
+    ResultManifest manifest = read_result_manifest(store, manifest_);
+    return std::move(dataset_ == ResultDataset::kRows ? manifest.row_index : manifest.state_map_index);
+  }
+
+  /// The segments of a mapping have consecutive pieces, and need no index.
+  Buffer<VerifiedPiece> read_entries(SegmentStore& store, const Dataset& segments) const {
+    if (!is_in_mapping(dataset_)) return read_result_index(store, segments);
+    Buffer<VerifiedPiece> entries;
+    for (const PieceLocation& piece : read_piece_locations(store, segments)) entries.push_back({piece});
+    return entries;
   }
 
   const SegmentRef manifest_;
@@ -123,12 +147,11 @@ std::vector<ResultPiece> ResultReader::read_result(const std::string& name, JobI
                                                    ResultDataset dataset, StateNumber first_state,
                                                    StateNumber end_state, PieceVersion version) {
   const Job job = read_complete_job(name, job_id);
-  const Shape& shape =
-      dataset == ResultDataset::kRows ? job.record.minimal_shape : job.record.specification.shape;
-  if (first_state >= end_state || end_state > shape.state_count) {
+  const StateNumber item_count = count_items(job.record, dataset);
+  if (first_state >= end_state || end_state > item_count) {
     throw InvalidInputError(
         fmt::format("first_state is {} and end_state {}, expected first_state < end_state <= {}", first_state,
-                    end_state, shape.state_count));
+                    end_state, item_count));
   }
   const auto store = stores_.open_store(job, Retention::kResult);
   const auto entries = open_index(job, dataset)->locate_pieces(*store, first_state, end_state);
@@ -141,7 +164,8 @@ std::vector<ResultPiece> ResultReader::read_result(const std::string& name, JobI
     pieces.push_back({{location.first_state, location.row_count, std::move(encoded)}, digest});
   }
   if (dataset != ResultDataset::kRows || version != PieceVersion::kLegacy) return pieces;
-  return convert_response(shape, job.record.digest_formula, pieces, first_state, end_state);
+  return convert_response(job.record.minimal_shape, job.record.digest_formula, pieces, first_state,
+                          end_state);
 }
 
 std::shared_ptr<ResultReader::PieceIndex> ResultReader::open_index(const Job& job, ResultDataset dataset) {
@@ -150,7 +174,9 @@ std::shared_ptr<ResultReader::PieceIndex> ResultReader::open_index(const Job& jo
     if (entry.job_id == job.id && entry.dataset == dataset) return entry.index;
   }
   if (cache_.size() == kMaxCacheEntries) cache_.pop_front();
-  cache_.push_back({job.id, dataset, std::make_shared<PieceIndex>(job.record.result, dataset)});
+  const SegmentRef manifest =
+      is_in_mapping(dataset) ? job.record.specification.shards.mapping : job.record.result;
+  cache_.push_back({job.id, dataset, std::make_shared<PieceIndex>(manifest, dataset)});
   return cache_.back().index;
 }
 

@@ -4,10 +4,13 @@
 
 #include "api/input_check.h"
 #include "automaton/digest.h"
+#include "engine/input_statistics.h"
+#include "grouping/grouping_resources.h"
 #include "job/records/input_marks.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
 #include "job/records/part_table.h"
+#include "job/scheduler/job_demand.h"
 #include "job/scheduler/planning.h"
 #include "job/transfer/input_identity.h"
 
@@ -99,14 +102,35 @@ void require_symbol_hash(const Job& job, const std::optional<std::string>& expec
   if (!expected_hash || expected_hash == job.symbol_hash) return;
   if (job.symbol_hash.empty() && !job.record.records_symbol_names) return;
   if (expected_hash->empty()) {
-    throw InvalidInputError(fmt::format(
-        "job {0} has symbol names, which no digest covers; if they are those of this input, pass them with "
-        "--symbol-table (an upload of AT&T text saves them as {0}.syms), or pass the --job-id of `dfamin "
-        "create`",
-        job.name));
+    throw InvalidInputError(
+        fmt::format("job {0} has symbol names or tables, which no digest covers; if they are those of this "
+                    "input, pass them with "
+                    "--symbol-table (an upload of AT&T text saves it as {0}.syms), --label-table and "
+                    "--byte-classes, or pass the --job-id of `dfamin create`",
+                    job.name));
   }
-  throw InvalidInputError(describe_different_input(
-      job.name, job.symbol_hash.empty() ? "it has no symbol names" : "it has other symbol names"));
+  throw InvalidInputError(describe_different_input(job.name, job.symbol_hash.empty()
+                                                                 ? "it has no symbol names or tables"
+                                                                 : "it has other symbol names or tables"));
+}
+
+/// For shard files, the statistics are a guess of the rows that they stand for.
+InputStatistics collect_statistics(std::span<const PartRecord> parts, const Dataset& segments,
+                                   std::uint64_t input_bytes) {
+  InputStatistics statistics{
+      .shape = parts[0].range.shape,
+      .input_bytes = input_bytes,
+      .is_permuted = std::ranges::any_of(segments, &DatasetSegment::permuted_piece_count)};
+  IdSketch ids;
+  for (const PartRecord& part : parts) {
+    statistics += {.patch_count = part.patch_count,
+                   .run_count = part.run_count,
+                   .extra_patch_count = part.extra_patch_count};
+    ids += part.ids;
+  }
+  if (!parts[0].range.is_shard()) return statistics;
+  return estimate_grouped_input({parts[0].range.shard_shape, statistics.patch_count, statistics.run_count,
+                                 input_bytes, ids.estimate_count()});
 }
 
 JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
@@ -120,27 +144,20 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
   JobSpecification specification{.shape = input.automaton.shape, .input_checksum = input.checksum};
   for (const DatasetSegment& segment : input.automaton.rows)
     specification.input_bytes += segment.segment.size;
-  InputStatistics statistics{
-      .shape = specification.shape,
-      .input_bytes = specification.input_bytes,
-      .is_permuted = std::ranges::any_of(input.automaton.rows, &DatasetSegment::permuted_piece_count),
-      .min_id_width = min_id_width};
-  for (const PartRecord& part : parts) {
-    statistics.patch_count += part.patch_count;
-    statistics.run_count += part.run_count;
-    statistics.extra_patch_count += part.extra_patch_count;
-  }
+  specification.shards.shape = parts[0].range.shard_shape;
+  InputStatistics statistics = collect_statistics(parts, input.automaton.rows, specification.input_bytes);
+  statistics.min_id_width = min_id_width;
+  specification.shape = statistics.shape;
+  specification.id_width =
+      specification.has_shards() ? min_id_width : get_id_width(specification.shape.state_count, min_id_width);
 
-  const ResourceEstimate estimate = estimate_resources(statistics);
+  const ResourceEstimate estimate =
+      estimate_job_resources(statistics, specification.has_shards() ? specification.input_bytes : 0);
   require_capacity(add_pending_results(estimate, *node.mirror.get_snapshot()), *view,
                    estimate_free_disk_bytes(poller, *view));
-  specification.memory_bytes = estimate.memory_bytes;
-  specification.in_memory_bytes = estimate.in_memory_bytes;
-  specification.storage_bytes = estimate.storage_bytes;
-  const DiskDemand disk = get_required_disk(estimate, *view);
-  specification.extra_storage_bytes = disk.extra_stored_bytes;
-  specification.scratch_bytes = disk.scratch_bytes;
+  record_demand(estimate, *view, specification);
   specification.initial_checkpoint = write_input_manifest(*store, input);
+  if (specification.has_shards()) specification.shards.records = specification.initial_checkpoint;
   return specification;
 }
 
@@ -168,8 +185,6 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
         std::ranges::any_of(parts, [](const PartRecord& part) { return part.member_list.size > 0; });
     record.specification.requested_worker_count = options.worker_count;
     record.specification.jump_mode = options.jump_mode;
-    record.specification.id_width =
-        get_id_width(record.specification.shape.state_count, options.min_id_width);
     record.specification.priority = options.priority;
     record.specification.queue_position = job.read_revision;
     record.submitted_at = get_unix_time();

@@ -4,14 +4,12 @@
 #include "api/part_ranges.h"
 #include "api/protocol.h"
 #include "automaton/stored_numbers.h"
-#include "engine/engine.h"
 #include "job/records/job_lifecycle.h"
 #include "job/records/legacy_submission.h"
 #include "job/records/symbol_store.h"
 #include "job/scheduler/planning.h"
 #include "job/transfer/input_identity.h"
-#include "job/transfer/receipt.h"
-#include "rows/dispatch.h"
+#include "job/transfer/segment_validation.h"
 
 namespace dfamin {
 namespace {
@@ -27,9 +25,7 @@ Job read_active_job(EtcdClient& etcd, const std::string& name, JobId job_id) {
 
 /// Throws InvalidInputError unless `part` is valid and may follow `previous`, which may be null.
 void validate_next_part(const PartRange* previous, const PartRange& part) {
-  std::vector descriptions{describe_part(part, "new")};
-  if (previous != nullptr) descriptions.push_back(describe_part(*previous, "new"));
-  validate_parts(descriptions);
+  validate_new_part(part, previous, "new");
 }
 
 /// For the requests that tell a client the job's ID. All others must have that.
@@ -47,9 +43,9 @@ void validate_members(const FinishedPart& part) {
     row_count += member.row_count;
     hash += member.hash;
   }
-  if (part.members.empty() ||
-      (part.members.size() <= kMaxMemberCount && row_count == part.range.row_count && hash == part.hash &&
-       std::ranges::count(part.members, 0, &PartMember::row_count) == 0))
+  if (part.members.empty() || (!part.range.is_shard() && part.members.size() <= kMaxMemberCount &&
+                               row_count == part.range.row_count && hash == part.hash &&
+                               std::ranges::count(part.members, 0, &PartMember::row_count) == 0))
     return;
   throw InvalidInputError(
       fmt::format("part at state {}: expected at most {} non-empty members that add up to it",
@@ -60,8 +56,9 @@ void validate_members(const FinishedPart& part) {
 PartList sort_parts(std::span<const FinishedPart> parts) {
   PartList sorted;
   for (const FinishedPart& part : parts) {
-    const PartRange header{parts[0].range.shape};
-    validate_next_part(&header, part.range);
+    const PartRange& first = parts[0].range;
+    const PartRange header = first.is_shard() ? first : PartRange{first.shape};
+    validate_next_part(&part == parts.data() ? nullptr : &header, part.range);
     validate_members(part);
     if (part.range.row_count > 0) sorted.push_back(&part);
   }
@@ -69,27 +66,6 @@ PartList sort_parts(std::span<const FinishedPart> parts) {
   for (std::size_t index = 1; index < sorted.size(); ++index)
     validate_next_part(&sorted[index - 1]->range, sorted[index]->range);
   return sorted;
-}
-
-ValidSegment validate_segment(ByteSpan segment, const PartRange& part, std::uint64_t checksum,
-                              const RowHashKey& key, DigestFormula formula) {
-  validate_next_part(nullptr, part);
-  try {
-    const ValidSegment valid =
-        get_row_operations(part.shape).validate_input_segment(segment, part.shape, key, formula);
-    const SegmentSummary& summary = valid.summary;
-    if (valid.min_state < part.first_state || valid.max_state >= part.get_end_state()) {
-      throw CorruptDataError(fmt::format("rows from state {} exceed the part", summary.range.first_state));
-    }
-    if (summary.checksum != checksum) {
-      throw CorruptDataError(
-          fmt::format("checksum is {:016x}, expected {:016x}", summary.checksum, checksum));
-    }
-    return valid;
-  } catch (const CorruptDataError& error) {
-    throw InvalidInputError(
-        fmt::format("{}: invalid segment: {}", describe_part(part, "new").path, error.what()));
-  }
 }
 
 }  // namespace
@@ -144,7 +120,7 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
   validate_next_part(nullptr, part);
   const auto snapshot = node_.mirror.get_snapshot();
   const Job* known = snapshot->find_job(name);
-  if (known == nullptr || known->record.state == JobState::kUploading)
+  if (!part.is_shard() && (known == nullptr || known->record.state == JobState::kUploading))
     require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
   return serve_upload(name, options.job_id, [&](std::optional<Job> job) {
     if (!job && options.job_id != 0) job = read_job(node_.etcd, name, options.job_id);
@@ -200,18 +176,15 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
   const Job job = mirrored == nullptr || mirrored->id != job_id || mirrored->record.has_ended()
                       ? read_active_job(node_.etcd, name, job_id)
                       : *mirrored;
-  const ValidSegment valid =
-      validate_segment(segment, part, checksum, get_hash_key(job), job.record.digest_formula);
-  const SegmentSummary& summary = valid.summary;
+  validate_next_part(nullptr, part);
+  const bool is_uploading = job.record.state == JobState::kUploading;
+  StoredSegment valid =
+      validate_segment(segment, part, checksum, get_hash_key(job), job.record.digest_formula, is_uploading);
   // A sealed job has all its rows, so only their hash is needed.
-  SegmentReceipt receipt{summary.range.first_state, summary.range.get_end_state(), valid.digest, valid.hash};
-  if (job.record.state != JobState::kUploading) return receipt;
-  const std::uint64_t run_count = get_engine_operations(part.shape).estimate_run_count(segment, part.shape);
-  const std::uint64_t extra_patch_count =
-      get_engine_operations(part.shape).estimate_extra_patch_count(segment, part.shape);
-  SegmentRef stored;
+  SegmentReceipt receipt{valid.extent.first_state, valid.extent.end_state, valid.digest, valid.hash};
+  if (!is_uploading) return receipt;
   try {
-    stored =
+    valid.extent.segment =
         stores_.open_store(job, Retention::kInput)->put_segment(std::move(segment), Retention::kInput).get();
   } catch (const std::runtime_error&) {
     if (!node_.membership.is_connected() ||
@@ -219,17 +192,7 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
       throw;
     return receipt;
   }
-  receipt = issue_receipt(
-      {{stored, receipt.first_state, receipt.end_state, summary.piece_count, summary.permuted_piece_count},
-       summary.patch_count,
-       checksum,
-       valid.digest,
-       valid.hash,
-       valid.state_hash,
-       valid.position_hash,
-       run_count,
-       extra_patch_count},
-      job.id, part.shape);
+  receipt = issue_receipt(valid, job.id, part.shape);
   coordinator_.post_receipt(job, {part, receipt});
   return receipt;
 }

@@ -119,7 +119,7 @@ void UploadTable::add_symbols(const AddSymbols& symbols, WriteBudget& budget) {
 UploadOutcome UploadTable::add_parts(AddParts addition, WriteBudget& budget) {
   const auto is_conflicting = [&](const PartRecord& part) {
     return job_.record.state != JobState::kUploading || find_overlap(part.range) != nullptr ||
-           (!parts_.empty() && parts_.begin()->second.range.shape != part.range.shape) ||
+           (!parts_.empty() && !parts_.begin()->second.range.has_shape_of(part.range)) ||
            parts_.size() + addition.parts.size() > kMaxPartCount;
   };
   const bool changes_names = !addition.symbol_hash.empty() && addition.symbol_hash != job_.symbol_hash;

@@ -123,6 +123,19 @@ void Committer::complete_job(Checkpoint result, UsageSummary usage) {
   task_.request_run();
 }
 
+void Committer::complete_grouping(const JobSpecification& specification) {
+  JobRecord record = epoch_record_;
+  record.specification = specification;
+  end_epoch(std::move(record));
+}
+
+void Committer::reject_input(const InvalidInputError& error) {
+  JobRecord record = epoch_record_;
+  record.specification.shards.is_invalid = true;
+  record.end_job(JobState::kFailed, error.what());
+  end_epoch(std::move(record));
+}
+
 void Committer::reject_result(const VerificationError& error) {
   JobRecord record = epoch_record_;
   spdlog::critical("event=verification_failed job={} attempt={} error=\"{}\"", name_, record.attempt,
@@ -130,6 +143,10 @@ void Committer::reject_result(const VerificationError& error) {
   if (++record.rejection_count >= kMaxSeedCount) {
     record.end_job(JobState::kFailed,
                    fmt::format("verification failed in {} attempts: {}", kMaxSeedCount, error.what()));
+  } else if (JobSpecification& job = record.specification; job.has_shards()) {
+    // The grouping may have caused it.
+    job.initial_checkpoint = job.shards.records;
+    job.shards.mapping = {};
   }
   end_attempt(std::move(record));
 }
@@ -144,8 +161,12 @@ void Committer::discard_checkpoint(const UnsupportedVersionError& error) {
 }
 
 void Committer::end_attempt(JobRecord record) {
+  if (!record.has_ended()) ++record.attempt;
+  end_epoch(std::move(record));
+}
+
+void Committer::end_epoch(JobRecord record) {
   if (!record.has_ended()) {
-    ++record.attempt;
     record.state = JobState::kQueued;
     record.reason.clear();
     record.plan = {};
@@ -224,8 +245,10 @@ void Committer::write_records(PendingWrite write) {
       has_uncommitted_checkpoint_ = true;
     }
   }
-  if (write.final_record && write.final_record->attempt != epoch_record_.attempt) {
+  if (write.final_record && write.final_record->state == JobState::kQueued) {
     write.progress = write.progress.make_next_attempt();
+    if (epoch_record_.specification.needs_grouping())
+      attribute_load_to_grouping(write.progress.phase_seconds);
   } else if (write.final_record && write.final_record->state == JobState::kComplete) {
     write.final_record->result = write.progress.checkpoint;
   }

@@ -40,6 +40,12 @@ class Committer {
   /// The only path to JobState::kComplete. `result` is the verified checkpoint that run_engine returned.
   void complete_job(Checkpoint result, UsageSummary usage);
 
+  /// Queues the job with the `specification` that the grouping of its shard files has given.
+  void complete_grouping(const JobSpecification& specification);
+
+  /// Fails the job, because its shard files are no automaton.
+  void reject_input(const InvalidInputError& error);
+
   /// Queues an attempt with the next seed, or fails the job if this was its second rejection.
   void reject_result(const VerificationError& error);
 
@@ -59,6 +65,8 @@ class Committer {
   };
 
   void end_attempt(JobRecord record);
+  /// Queues the job without a checkpoint, unless `record` has ended.
+  void end_epoch(JobRecord record);
 
   /// Requires `mutex_`.
   void set_usage(UsageSummary usage);

@@ -12,6 +12,7 @@
 #include "job/records/manifests.h"
 #include "job/scheduler/planning.h"
 #include "job/worker/input_hashing.h"
+#include "job/worker/shard_input.h"
 
 namespace dfamin {
 namespace {
@@ -179,7 +180,8 @@ void EpochRun::start_ranks(GroupRegistry& groups) {
   if (std::exchange(attempt_.reduction_count, reduction_count) != reduction_count) attempt_.engines.clear();
   attempt_.engines.resize(rank_count);
   for (Rank index = 0; index < rank_count; ++index) {
-    if (!attempt_.engines[index])
+    // The grouping may change the ID width.
+    if (!attempt_.engines[index] && !job_.record.specification.needs_grouping())
       attempt_.engines[index] =
           get_engine_operations(job_.record.specification.shape, job_.record.specification.id_width)
               .create_engine();
@@ -216,6 +218,9 @@ void EpochRun::run_rank(Rank local_index) {
   if (job_.record.plan.batch_bytes != 0) limit_batch_memory(job_.record.plan.batch_bytes, options);
   try {
     const JobThreadScope memory_scope;
+    if (job_.record.specification.needs_grouping()) return group_input(environment, *checkpoint);
+    if (job_.record.specification.has_shards())
+      verify_job_input(environment, job_.record, *checkpoint, has_checkpoint_);
     hash_input_parts(node_, job_, *store_, communicator);
     Checkpoint result =
         attempt_.engines[local_index]->run_epoch(environment, std::move(*checkpoint), options, sink);
@@ -234,6 +239,19 @@ void EpochRun::run_rank(Rank local_index) {
   }
 }
 
+void EpochRun::group_input(const RankEnvironment& environment, const Checkpoint& input) {
+  const bool is_root = environment.communicator.get_rank() == 0;
+  try {
+    const JobSpecification grouped =
+        group_job_input(environment, job_.record, input, *node_.membership.get_view());
+    if (is_root) committer_->complete_grouping(grouped);
+  } catch (const UnsupportedVersionError&) {
+    throw;  // It concerns one rank, and not the input.
+  } catch (const InvalidInputError& error) {
+    if (is_root) committer_->reject_input(error);
+  }
+}
+
 std::optional<Checkpoint> EpochRun::start_committer() {
   // The mirror has no progress. No earlier epoch can change it any more.
   const std::optional<Job> job = job_.record.plan.has_progress ? find_job(node_.etcd, job_.name) : job_;
@@ -249,6 +267,7 @@ std::optional<Checkpoint> EpochRun::start_committer() {
     InputManifest input = read_input_manifest(*store_, job->record.specification.initial_checkpoint);
     return Checkpoint{.input = std::move(input.automaton), .input_checksum = input.checksum};
   }
+  has_checkpoint_ = true;
   try {
     const Bytes encoded = read_slices(*store_, checkpoint);
     committer_->set_resumed_checkpoint(encoded);

@@ -1,0 +1,21 @@
+// A job stores its label table and its byte classes with its symbol names, under one hash. So the rules that
+// make the names part of its identity apply to all three.
+#pragma once
+
+#include "api/upload_types.h"
+#include "interchange/rule_tables.h"
+
+namespace dfamin {
+
+struct JobTables {
+  JobSymbols names;  ///< As from encode_job_symbols.
+  RuleTables rules;
+};
+
+/// Returns `tables.names` if there is no other table. Throws InvalidInputError if the tables are too large.
+JobSymbols encode_job_tables(const JobTables& tables);
+
+/// Throws CorruptDataError.
+JobTables decode_job_tables(const JobSymbols& symbols);
+
+}  // namespace dfamin

@@ -1,0 +1,24 @@
+// Makes ordinary rows of the stored records of shard files, on the ranks of a job (docs/shard-grouping.md).
+#pragma once
+
+#include "automaton/input_segment.h"
+#include "engine/resources.h"
+#include "shard/rank_environment.h"
+#include "shardfile/stored_mapping.h"
+
+namespace dfamin {
+
+/// Is not verified: see verify/shards/shard_check.h.
+struct GroupedInput {
+  StoredInput rows;
+  StoredMapping mapping;
+  InputStatistics statistics;
+};
+
+/// Collective. `shards.segments`, and the datasets and statistics of the result, are meaningful on rank 0
+/// only. The placement may have any shape. A rank uses about `batch_bytes` for a batch. Throws
+/// InvalidInputError on every rank for a conflict or a forbidden missing transition.
+GroupedInput group_stored_shards(const RankEnvironment& environment, const StoredShards& shards,
+                                 std::uint64_t batch_bytes);
+
+}  // namespace dfamin

@@ -1,0 +1,1 @@
+dfamin_add_test(grouping SOURCES cluster_grouping_test.cpp shard_check_test.cpp shard_input.cpp LIBRARIES dfamin_grouping)
