@@ -137,19 +137,14 @@ def test_large_rule_set_fits_60_bytes_a_state(start_small_cluster, dfamin, tmp_p
 
 
 @pytest.mark.compute_bound
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a deep input needs more memory than it is admitted with (docs/memory.md)")
 def test_large_deep_input_fits_the_least_limit(start_small_cluster, dfamin, tmp_path):
     path = tmp_path / "mixed.dfa.zst"
-    dfamin.run("generate", "mixed", "--states", 20_000_000, "--symbols", 4, "--depth", 200, "-o", path)
+    expected = dfamin.run_json("generate", "mixed", "--states", 20_000_000, "--symbols", 4, "--depth", 200,
+                               "-o", path)
     cluster = start_small_cluster(1, get_least_limit_mib(dfamin, path, 1), thread_count=2)
-    cluster.run("submit", "deep", path, "--jumps", "off")
-
-    def read_status():
-        return cluster.run_json("status", "deep", exit_code=None)
-
-    wait_until(lambda: (status := read_status())["recoveries"] or status["state"] == "complete")
-    assert read_status()["recoveries"] == []
+    status = cluster.run_json("submit", "deep", path, "--jumps", "off", "--wait")
+    assert status["minimal_state_count"] == expected["minimal_state_count"]
+    assert status["recoveries"] == []
 
 
 def test_jump_with_exact_depths_fits_the_least_limit(start_small_cluster, dfamin, tmp_path):

@@ -102,6 +102,10 @@ Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> inde
                   shard.communicator.exchange_bytes(encoder.take_messages(), 0, {}).messages);
     first_target = end_target;
   }
+  constexpr std::uint32_t kMinHighInDegree = 64;
+  for (LocalIndex index{}; index < in_degrees_.size(); ++index) {
+    if (in_degrees_[index] >= kMinHighInDegree) has_high_in_degree_.set_bit(index);
+  }
 }
 
 /// A counting sort of the requests in `messages`, which name only new groups below `end_group`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "refine/bitmap.h"
 #include "refine/context.h"
 #include "refine/index/edge_index.h"
 
@@ -24,6 +25,10 @@ class Subscriptions {
 
   /// The transitions into a state, also those from unreachable states, up to 2^32 - 1.
   std::uint32_t get_in_degree(LocalIndex index) const { return in_degrees_[index]; }
+  /// Ends the use of get_in_degree.
+  void release_in_degrees() { in_degrees_ = {}; }
+
+  bool has_high_in_degree(LocalIndex index) const { return has_high_in_degree_.test_bit(index); }
 
   /// Prefetches what for_each_subscriber reads.
   void prefetch_list(LocalIndex index) const {
@@ -44,6 +49,7 @@ class Subscriptions {
   /// One for each batch, because a single array would take up to three times its size while it grows.
   std::vector<std::unique_ptr<Buffer<Subscription>>> pages_;
   IndexedBuffer<LocalIndex, std::uint32_t> in_degrees_;
+  Bitmap has_high_in_degree_{in_degrees_.size()};
 };
 
 /// Collective. Also builds the entries of `indexes`.

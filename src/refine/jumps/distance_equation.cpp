@@ -68,22 +68,27 @@ void report_depths(const JumpScope& scope, std::span<const Chunk> chunks,
 
 /// Collective. Describes the blocks that this rank owns.
 Buffer<BlockDepth> describe_owned_blocks(const JumpScope& scope, std::span<const std::uint32_t> depths) {
-  Buffer<MinDepths> min_depths(scope.block_sizes.size(), MinDepths{});
+  const std::span<const StateId> block_sizes = scope.get_block_sizes();
+  Buffer<MinDepths> min_depths(block_sizes.size(), MinDepths{});
   for (const std::span<const Chunk> batch : plan_state_batches(scope.context))
     report_depths(scope, batch, depths, min_depths);
-  Buffer<BlockDepth> blocks(min_depths.size());
+  Buffer<BlockDepth> blocks = std::move(min_depths).reinterpret_as<BlockDepth>();
   for (std::size_t slot = 0; slot < blocks.size(); ++slot) {
-    const auto [member_depth, departed_depth] = min_depths[slot];
+    const auto [member_depth, departed_depth] = std::bit_cast<MinDepths>(blocks[slot]);
     // If the shallow members have left, the block that kept its number is the one that marks a chain's end.
-    blocks[slot] = {member_depth, member_depth != kNoJumpDepth && scope.block_sizes[slot] > 1,
+    blocks[slot] = {member_depth, member_depth != kNoJumpDepth && block_sizes[slot] > 1,
                     departed_depth < member_depth};
   }
   return blocks;
 }
 
 /// Collective. Describes the block of each state.
-Buffer<BlockDepth> find_block_depths(const JumpScope& scope, std::span<const std::uint32_t> depths) {
-  Buffer<BlockDepth> blocks = scope.look_up_blocks<BlockDepth>(describe_owned_blocks(scope, depths), {});
+Buffer<BlockDepth> find_block_depths(const JumpScope& scope, Buffer<std::uint32_t>& depths) {
+  Buffer<BlockDepth> blocks = describe_owned_blocks(scope, depths);
+  SpilledArrays spilled(scope.shard);
+  spilled.spill_array(depths);
+  blocks = scope.look_up_blocks<BlockDepth>(blocks, {});
+  spilled.restore_arrays();
   scope.for_each_member(scope.shard.chunks, [&](LocalIndex index, const StateBlock& member) {
     if (blocks[index].is_active == 0) blocks[index].depth = depths[index];
     if (scope.is_newest(member.block)) blocks[index].is_source = 1;
@@ -106,7 +111,7 @@ DepthRanges find_depth_ranges(const Shard& shard, std::span<const BlockDepth> bl
 
 /// A JumpRecord has 32 bits for a depth. The result may be in `storage`.
 template <typename Depth>
-std::span<const std::uint32_t> narrow_depths(std::span<const Depth> depths, Buffer<std::uint32_t>& storage) {
+Buffer<std::uint32_t>& narrow_depths(Buffer<Depth>& depths, Buffer<std::uint32_t>& storage) {
   if constexpr (std::same_as<Depth, std::uint32_t>) {
     return depths;
   } else {
@@ -120,22 +125,21 @@ std::span<const std::uint32_t> narrow_depths(std::span<const Depth> depths, Buff
 
 }  // namespace
 
-DistanceEquation make_distance_equation(const JumpScope& scope, std::span<const SearchDepth> search_depths,
+DistanceEquation make_distance_equation(const JumpScope& scope, Buffer<SearchDepth>& search_depths,
                                         bool reverses_direction) {
   Buffer<std::uint32_t> storage;
-  const std::span<const std::uint32_t> depths = narrow_depths(search_depths, storage);
-  const Buffer<BlockDepth> blocks = find_block_depths(scope, depths);
+  Buffer<std::uint32_t>& depths = narrow_depths(search_depths, storage);
+  Buffer<BlockDepth> blocks = find_block_depths(scope, depths);
   const DepthRanges ranges = find_depth_ranges(scope.shard, blocks, depths);
   const bool leads_away = (ranges.max_block_depth < ranges.max_state_depth / 2) != reverses_direction;
   JumpColumns columns{.parameters = Buffer<std::uint32_t>(blocks.size(), JumpRecord::kFixed),
-                      .values = Buffer<std::uint64_t>(blocks.size(), 0)};
-  for (LocalIndex index{}; index < blocks.size(); ++index) {
-    const BlockDepth block = blocks[index];
+                      .values = std::move(blocks).reinterpret_as<std::uint64_t>()};
+  for (LocalIndex index{}; index < columns.values.size(); ++index) {
+    const auto block = std::bit_cast<BlockDepth>(std::exchange(columns.values[index], 0));
     const BlockId number = scope.partition.get_state_block(index).block;
     std::uint32_t length = leads_away ? 0 : block.depth;
     if (leads_away ? scope.is_newest(number) : block.is_source != 0) {
-      if (leads_away)
-        length = narrow_cast(std::min<StateCount>(scope.shard.shape.state_count, kMaxJumpLength));
+      if (leads_away) length = std::min(saturate_to_32_bits(scope.shard.shape.state_count), kMaxJumpLength);
       columns.values[index] = pack_pair(
           length, make_source_tag(number, block.depth, ranges.min_source_depth, ranges.max_source_depth));
     }

@@ -34,13 +34,13 @@ struct DistanceEquation {
 constexpr std::uint32_t make_source_tag(BlockId block, std::uint32_t depth, std::uint32_t min_depth,
                                         std::uint32_t max_depth) {
   const std::uint32_t tags_per_depth = UINT32_MAX / (max_depth - min_depth + 1);
-  return (depth - min_depth) * tags_per_depth + narrow_cast(block % tags_per_depth) + 1;
+  return (depth - min_depth) * tags_per_depth + get_low_bits(block % tags_per_depth) + 1;
 }
 
 /// Collective. The direction is kAwayFromStart if no block has half the depth of the deepest state; or the
 /// other one if `reverses_direction` is set. Requires that no depth of a reachable state exceeds
-/// kMaxJumpLength.
-DistanceEquation make_distance_equation(const JumpScope& scope, std::span<const SearchDepth> depths,
+/// kMaxJumpLength. Leaves `depths` as they were.
+DistanceEquation make_distance_equation(const JumpScope& scope, Buffer<SearchDepth>& depths,
                                         bool reverses_direction);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

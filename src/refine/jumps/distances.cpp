@@ -7,7 +7,8 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-constexpr std::uint32_t kMinHotInDegree = 64;
+/// With `min_values_`, a full queue and the skip pointers.
+constexpr std::uint64_t kBytesPerState = 72;
 
 /// Sends the values backward along the transitions.
 ///
@@ -18,7 +19,8 @@ class DistanceSolver {
  public:
   /// Collective.
   DistanceSolver(const JumpScope& scope, const StateDepths& forest, Direction direction,
-                 std::span<const std::uint32_t> parameters, Buffer<std::uint64_t> values)
+                 std::span<const std::uint32_t> parameters, Buffer<std::uint64_t> values,
+                 std::optional<SkipPointers> skip_pointers)
       : scope_(scope),
         forest_(forest),
         direction_(direction),
@@ -26,9 +28,9 @@ class DistanceSolver {
         relaxation_(scope.context, std::move(values),
                     load_saved_column<ExpansionState>(scope.shard, progress_.value_states)
                         .value_or(Buffer<ExpansionState>()),
-                    scope.is_resumed) {
-    if (direction == Direction::kTowardStart && scope.shard.rank_count > 1)
-      skip_pointers_.emplace(scope.context, forest.parents, forest.depths, parameters);
+                    scope.is_resumed),
+        skip_pointers_(std::move(skip_pointers)) {
+    if (lacks_memory(scope.shard, kBytesPerState)) return;
     min_values_.reserve(scope.shard.chunks.size() << scope.shard.chunk_bits);
     for (const EdgeIndex& edges : scope.indexes) {
       for (std::size_t position = 0; position < edges.get_position_count(); ++position) {
@@ -81,8 +83,8 @@ class DistanceSolver {
   /// paths.
   void raise_value(LocalIndex index, std::uint64_t value, bool is_over_back_edge) {
     if (value <= relaxation_.get_values()[index]) return;
-    if (is_over_back_edge || (get_high(value) == parameters_[index] &&
-                              scope_.subscriptions.get_in_degree(index) >= kMinHotInDegree)) {
+    if (is_over_back_edge ||
+        (get_high(value) == parameters_[index] && scope_.subscriptions.has_high_in_degree(index))) {
       relaxation_.raise_value_lazily(index, value);
     } else {
       relaxation_.raise_value(index, value);
@@ -91,17 +93,19 @@ class DistanceSolver {
 
   void offer_to_predecessors(std::span<const Offer> offers) {
     std::uint64_t* min_values = min_values_.data();
+    const bool has_min_values = !min_values_.empty();
     for (const EdgeIndex& edges : scope_.indexes) {
       edges.for_each_run(offers, [&](const Offer& offer, EdgeIndex::Run run) {
         const std::uint64_t value = offer.get_value();
         for (std::uint32_t position = run.first; position < run.end; ++position) {
-          if (value < min_values[position]) continue;
+          if (has_min_values && value < min_values[position]) continue;
           const LocalIndex index = scope_.get_source(edges, position);
+          if (!has_min_values && offer.length < parameters_[index]) continue;
           raise_value(index, value, get_slack(index, value) >= offer.argument);
-          min_values[position] = relaxation_.get_values()[index] + 1;
+          if (has_min_values) min_values[position] = relaxation_.get_values()[index] + 1;
         }
       });
-      min_values += edges.get_position_count();
+      if (has_min_values) min_values += edges.get_position_count();
     }
   }
 
@@ -152,7 +156,7 @@ class DistanceSolver {
   std::span<const std::uint32_t> parameters_;
   Relaxation relaxation_;
   /// By Position: a value below which no offer can raise the state. Most offers of a hot target end at this
-  /// array, which its runs read sequentially.
+  /// array, which its runs read sequentially. Empty if memory is short.
   Buffer<std::uint64_t> min_values_;
   Buffer<Offer> local_offers_;
   std::optional<SkipPointers> skip_pointers_;
@@ -160,14 +164,24 @@ class DistanceSolver {
 
 }  // namespace
 
-JumpColumns solve_distances(const JumpScope& scope, const StateDepths& depths, DistanceEquation equation) {
+JumpColumns solve_distances(const JumpScope& scope, StateDepths& depths, DistanceEquation equation) {
   JumpColumns& columns = equation.columns;
   if (auto saved =
           load_saved_column<std::uint64_t>(scope.shard, scope.context.checkpoint.jump_progress.values))
     columns.values = *std::move(saved);
-  columns.values =
-      DistanceSolver(scope, depths, equation.direction, columns.parameters, std::move(columns.values))
-          .solve_values();
+  std::optional<SkipPointers> skip_pointers;
+  SpilledArrays spilled_parents(scope.shard);
+  if (equation.direction == Direction::kTowardStart && scope.shard.rank_count > 1) {
+    SpilledArrays spilled_values(scope.shard);
+    spilled_values.spill_array(columns.values);
+    skip_pointers.emplace(scope.context, depths.parents, depths.depths, columns.parameters);
+    spilled_parents.spill_array(depths.parents);
+    spilled_values.restore_arrays();
+  }
+  columns.values = DistanceSolver(scope, depths, equation.direction, columns.parameters,
+                                  std::move(columns.values), std::move(skip_pointers))
+                       .solve_values();
+  spilled_parents.restore_arrays();
   return std::move(columns);
 }
 

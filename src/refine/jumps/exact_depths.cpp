@@ -4,6 +4,7 @@
 
 #include "refine/reachability/shortcut_schedule.h"
 #include "refine/search/parents.h"
+#include "refine/spilled_arrays.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -13,6 +14,8 @@ constexpr std::uint64_t kMinTreeInterval = 16;
 /// A search with a good tree ends within fewer of those intervals.
 constexpr std::uint64_t kIntervalsBeforeNewTree = 4;
 constexpr std::uint64_t kNewTreeBackoffFactor = 3;
+/// For each state, if the search lasts while carry_depths runs.
+constexpr std::uint64_t kSearchAndLinkBytes = 72;
 
 /// A record of JumpProgress::search_states.
 struct SearchState {
@@ -49,7 +52,7 @@ void replace_deep_parents(const RefineContext& context, Buffer<StateId> improver
   }
 }
 
-/// All functions but copy_frontier and lower_depth are collective.
+/// All functions but copy_frontier, end_search and lower_depth are collective.
 class ExactDepths {
  public:
   ExactDepths(const RefineContext& context, bool is_resumed, std::uint64_t spare_bytes)
@@ -113,6 +116,11 @@ class ExactDepths {
         [&](LocalIndex index, SearchDepth /*depth*/) { frontier_.set_bit(index); });
   }
 
+  void end_search() {
+    copy_frontier();
+    search_.reset();
+  }
+
   void lower_depth(LocalIndex index, SearchDepth depth) {
     if (search_) return search_->lower_depth(index, depth);
     forest_.depths[index] = depth;
@@ -137,6 +145,7 @@ class ExactDepths {
       update_parents();
       // Saved links must have been made from the saved parents and depths.
       if (is_resumed_ && has_unsaved_steps) save_progress();
+      if (is_short_of_memory_) end_search();
       carry_depths(context_, forest_.parents, forest_.depths,
                    std::bind_front(&ExactDepths::lower_depth, this), is_resumed_);
       schedule.next_tree_step = schedule.step_count + std::max(min_interval_, schedule.step_count / 4);
@@ -167,9 +176,8 @@ class ExactDepths {
     }
   }
 
-  /// Returns the tree of a search with shortcuts from the frontier, through the states whose depths can still
-  /// fall.
-  Buffer<StateId> build_frontier_tree() const {
+  /// Only the states whose depths can still fall count as unvisited.
+  Buffer<SearchDepth> list_frontier_keys() const {
     SearchDepth min_depth = kUnvisitedDepth;
     for (LocalIndex index{}; index < shard_.local_state_count; ++index) {
       if (frontier_.test_bit(index)) min_depth = std::min(min_depth, forest_.depths[index]);
@@ -178,6 +186,11 @@ class ExactDepths {
     Buffer<SearchDepth> keys(shard_.local_state_count);
     for (LocalIndex index{}; index < keys.size(); ++index)
       keys[index] = frontier_.test_bit(index) || forest_.depths[index] <= min_depth ? 0 : kUnvisitedDepth;
+    return keys;
+  }
+
+  /// Returns the tree of a search with shortcuts from the frontier.
+  Buffer<StateId> build_frontier_tree(Buffer<SearchDepth> keys) const {
     DepthSearch search(context_, DepthGoal::kHint, keys, /*is_resumed=*/false, spare_bytes_, &frontier_);
     search_with_shortcuts(context_, search);
     return build_spanning_tree(context_, search.get_edges(), keys);
@@ -188,9 +201,13 @@ class ExactDepths {
   void try_frontier_tree() {
     update_parents();
     if (is_resumed_) save_progress();
-    copy_frontier();
-    search_.reset();
-    const Buffer<StateId> parents = build_frontier_tree();
+    end_search();
+    Buffer<SearchDepth> keys = list_frontier_keys();
+    SpilledArrays spilled(shard_);
+    spilled.spill_array(forest_.depths);
+    spilled.spill_array(forest_.parents);
+    const Buffer<StateId> parents = build_frontier_tree(std::move(keys));
+    spilled.restore_arrays();
     carry_depths(
         context_, parents, forest_.depths,
         [&](LocalIndex index, SearchDepth depth) {
@@ -205,6 +222,9 @@ class ExactDepths {
   JumpProgress& progress_ = context_.checkpoint.jump_progress;
   bool is_resumed_;
   std::uint64_t spare_bytes_;
+  /// Equal on all ranks, because the start of a search is collective.
+  bool is_short_of_memory_ =
+      is_true_on_any_rank(shard_.communicator, lacks_memory(shard_, kSearchAndLinkBytes));
   std::uint64_t min_interval_ = context_.options.jump_mode == JumpMode::kForced ? 1 : kMinTreeInterval;
   /// Only the steps of this epoch count toward try_frontier_tree, which saves no progress.
   std::uint64_t own_step_count_ = 0;

@@ -93,7 +93,8 @@ JumpColumns split_records(std::span<const JumpRecord> records) {
 }
 
 /// Adds the records of automaton/certificate.h. A fixed state is closed, so only its value matters.
-void record_jump(JumpRule rule, const JumpColumns& columns, const JumpRound& round) {
+void record_jump(JumpRule rule, JumpColumns columns, const JumpRound& round) {
+  Bitmap needs_value(columns.values.size());
   const JumpColumns::SourceTag* source = columns.source_tags.begin();
   for (LocalIndex index{}; index < columns.values.size(); ++index) {
     const BlockId block = round.partition.get_state_block(index).block;
@@ -106,18 +107,24 @@ void record_jump(JumpRule rule, const JumpColumns& columns, const JumpRound& rou
                                 parameter);
       round.recorder.add_record(RecordKind::kSource, block, source_value);
     }
-    if (!has_tag || columns.values[index] != source_value)
-      round.recorder.stage_value(index, columns.values[index]);
+    if (!has_tag || columns.values[index] != source_value) needs_value.set_bit(index);
+  }
+  columns.parameters = {};  // The staged values cannot spill.
+  for (LocalIndex index{}; index < columns.values.size(); ++index) {
+    if (needs_value.test_bit(index)) round.recorder.stage_value(index, columns.values[index]);
   }
 }
 
 /// Collective. Like make_distance_equation, but a jump that was interrupted before saves the result.
-DistanceEquation load_or_make_equation(const JumpScope& scope, std::span<const SearchDepth> depths,
+DistanceEquation load_or_make_equation(const JumpScope& scope, Buffer<SearchDepth>& depths,
                                        bool reverses_direction) {
   JumpProgress& progress = scope.context.checkpoint.jump_progress;
   if (!scope.is_resumed) return make_distance_equation(scope, depths, reverses_direction);
-  if (const auto records = load_saved_column<JumpRecord>(scope.shard, progress.equation))
-    return {static_cast<Direction>(progress.equation_direction), split_records(*records)};
+  std::optional<JumpColumns> saved = scope.run_without_partition([&] {
+    const auto records = load_saved_column<JumpRecord>(scope.shard, progress.equation);
+    return records ? std::optional(split_records(*records)) : std::nullopt;
+  });
+  if (saved) return {static_cast<Direction>(progress.equation_direction), *std::move(saved)};
   DistanceEquation equation = make_distance_equation(scope, depths, reverses_direction);
   scope.context.sink.begin_save();
   DatasetWriter writer(scope.shard.store, Retention::kSave);
@@ -143,12 +150,13 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
                         context_.shard,
                         round.partition,
                         BlockId(checkpoint.get_first_block(number - 1)),
-                        round.partition.get_block_table().get_sizes(),
                         round.indexes,
                         round.subscriptions,
                         number == first_round_};
   // The probes need memory before a jump is certain.
+  SpilledArrays spilled_holders(context_.shard);
   const auto release_memory = [&] {
+    round.partition.get_block_table().spill_holders(spilled_holders);
     round.partition.release_memory();
     round.fingerprints.release_memory();
   };
@@ -158,8 +166,10 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
   };
   std::optional<Jump> jump;
   if (const FinishedJump& finished = checkpoint.jump_progress.finished_jump; finished.round == number) {
-    jump = Jump{finished.rule, finished.symbol,
-                split_records(read_column<JumpRecord>(context_.shard, finished.records))};
+    release_memory();
+    jump = Jump{finished.rule, finished.symbol, scope.run_without_partition([&] {
+                  return split_records(read_column<JumpRecord>(context_.shard, finished.records));
+                })};
   } else if (is_forced()) {
     release_memory();
     jump = try_forced_jump(scope, begin_jump);
@@ -169,11 +179,13 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
     release_memory();
     jump = try_both_rules(scope, begin_jump);
   }
-  if (jump) apply_jump(*jump, round);
+  const bool has_jumped = jump.has_value();
+  if (jump) apply_jump(*std::move(jump), round);
+  spilled_holders.restore_arrays();
 
   // Only now, because the checkpoints within a jump must repeat this check.
   std::uint64_t interval = is_forced() ? 1 + number / 4 : get_check_interval(checkpoint);
-  if (is_due && !jump) interval = std::max<std::uint64_t>(interval, number);
+  if (is_due && !has_jumped) interval = std::max<std::uint64_t>(interval, number);
   checkpoint.next_jump_check_round = saturate_to_32_bits(number + interval);
 }
 
@@ -206,23 +218,38 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope&
     std::uint64_t used_bytes =
         context_.input.get_memory_bytes() + kDepthBytesPerState * shard.local_state_count;
     for (const EdgeIndex& edges : scope.indexes) used_bytes += edges.get_memory_bytes();
-    exact_depths_ =
-        compute_exact_depths(context_, scope.is_resumed, shard.memory.get_spare_bytes(used_bytes));
+    exact_depths_ = scope.run_without_partition([&] {
+      return compute_exact_depths(context_, scope.is_resumed, shard.memory.get_spare_bytes(used_bytes));
+    });
   }
+  spilled_depths_.restore_arrays();
   if (exceeds_jump_length(shard, exact_depths_->depths)) return std::nullopt;
+  return solve_distance_jump(scope);
+}
+
+JumpPlanner::Jump JumpPlanner::solve_distance_jump(const JumpScope& scope) {
   scope.shard.report_step({"jump"});
   const auto failure_count = std::ranges::count_if(
       get_jumps(context_.checkpoint),
       [&](const RoundRule& jump) { return jump.rule == JumpRule::kDistance && has_failed(context_, jump); });
-  return Jump{.rule = JumpRule::kDistance,
-              .columns = solve_distances(
-                  scope, *exact_depths_,
-                  load_or_make_equation(scope, exact_depths_->depths, failure_count % 3 == 2))};
+  SpilledArrays spilled(scope.shard);
+  spilled.spill_array(exact_depths_->parents);
+  DistanceEquation equation = load_or_make_equation(scope, exact_depths_->depths, failure_count % 3 == 2);
+  SpilledArrays spilled_blocks(scope.shard);
+  scope.partition.spill_blocks(spilled_blocks);
+  spilled.restore_arrays();
+  Jump jump{.rule = JumpRule::kDistance,
+            .columns = solve_distances(scope, *exact_depths_, std::move(equation))};
+  spilled_depths_.spill_array(exact_depths_->depths);
+  spilled_depths_.spill_array(exact_depths_->parents);
+  spilled_blocks.restore_arrays();
+  return jump;
 }
 
 std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope& scope,
                                                                  BeginJump begin_jump) const {
-  Buffer<std::uint32_t> block_sizes = saturate_counts(scope.look_up_blocks<StateCount>(scope.block_sizes, 1));
+  Buffer<std::uint32_t> block_sizes =
+      saturate_counts(scope.look_up_blocks<StateCount>(scope.get_block_sizes(), 1));
   const std::optional<std::uint32_t> symbol =
       is_forced() ? find_path_symbol(scope, block_sizes, 2, 1)
                   : find_path_symbol(scope, block_sizes, kLargeBlockSize, kProbedPathLength);
@@ -243,7 +270,7 @@ void JumpPlanner::save_jump(const Jump& jump) const {
   context_.commit_checkpoint();
 }
 
-void JumpPlanner::apply_jump(const Jump& jump, const JumpRound& round) const {
+void JumpPlanner::apply_jump(Jump jump, const JumpRound& round) const {
   FinishedJump& finished = context_.checkpoint.jump_progress.finished_jump;
   // A crash must repeat only the round.
   if (context_.shard.profile.is_resumable && finished.round == 0) save_jump(jump);
@@ -257,7 +284,7 @@ void JumpPlanner::apply_jump(const Jump& jump, const JumpRound& round) const {
   std::vector<PathLane> lanes;
   if (jump.rule == JumpRule::kPathHash) lanes.push_back({.symbol = jump.symbol, .next_lane = 0});
   round.recorder.start_round(jump.rule, std::move(lanes));
-  record_jump(jump.rule, columns, round);
+  record_jump(jump.rule, std::move(jump.columns), round);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

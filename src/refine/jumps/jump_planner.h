@@ -49,12 +49,14 @@ class JumpPlanner {
   std::optional<Jump> try_distance_jump(const JumpScope& scope, BeginJump begin_jump);
   std::optional<Jump> try_path_hash_jump(const JumpScope& scope, BeginJump begin_jump) const;
   std::optional<Jump> try_both_rules(const JumpScope& scope, BeginJump begin_jump);
+  Jump solve_distance_jump(const JumpScope& scope);
   void save_jump(const Jump& jump) const;
-  void apply_jump(const Jump& jump, const JumpRound& round) const;
+  void apply_jump(Jump jump, const JumpRound& round) const;
 
   const RefineContext& context_;
   std::uint32_t first_round_;
   std::optional<StateDepths> exact_depths_;
+  SpilledArrays spilled_depths_{context_.shard};  ///< Between distance jumps.
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -12,6 +12,18 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 struct JumpScope {
   bool is_newest(BlockId block) const { return block != kNoBlock && block >= first_newest_block; }
 
+  /// The weighted sizes of the owned blocks: 1 implies one member.
+  std::span<const StateId> get_block_sizes() const { return partition.get_block_table().get_sizes(); }
+
+  /// Returns the result of `run_stage()`, which does not use `partition`.
+  auto run_without_partition(auto run_stage) const {
+    SpilledArrays arrays(shard);
+    partition.spill_blocks(arrays);
+    auto result = run_stage();
+    arrays.restore_arrays();
+    return result;
+  }
+
   /// Calls `visit(index, member)` for each state of `chunks`.
   void for_each_member(std::span<const Chunk> chunks, auto visit) const {
     for (const Chunk& chunk : chunks)
@@ -54,9 +66,8 @@ struct JumpScope {
 
   const RefineContext& context;
   const Shard& shard;
-  const RankPartition& partition;
-  BlockId first_newest_block;            ///< The blocks from this one on were born in the last round.
-  std::span<const StateId> block_sizes;  ///< The weighted sizes of the owned blocks: 1 implies one member.
+  RankPartition& partition;
+  BlockId first_newest_block;  ///< The blocks from this one on were born in the last round.
   std::span<const EdgeIndex> indexes;
   const Subscriptions& subscriptions;
   bool is_resumed;  ///< The epoch began with this round, so a fault has probably interrupted its jump.

@@ -9,18 +9,17 @@ namespace {
 
 /// The proof of a jump holds for any parameters that the members of a block share.
 std::uint32_t get_parameter(BlockId block) {
-  return block == kNoBlock ? JumpRecord::kFixed : narrow_cast(block % JumpRecord::kFixed);
+  return block == kNoBlock ? JumpRecord::kFixed : get_low_bits(block % JumpRecord::kFixed);
 }
 
-Buffer<HashLink> make_links(const JumpScope& scope, std::span<const std::uint32_t> block_sizes,
-                            std::uint32_t symbol) {
-  Buffer<HashLink> links(block_sizes.size());
-  for (LocalIndex index{}; index < links.size(); ++index)
-    links[index] = HashLink::make_final(get_parameter(scope.partition.get_state_block(index).block));
+Buffer<HashLink> make_links(const JumpScope& scope, std::span<const std::uint32_t> addends,
+                            const Bitmap& is_active, std::uint32_t symbol) {
+  Buffer<HashLink> links(addends.size());
+  std::ranges::transform(addends, links.begin(), HashLink::make_final);
   for_each_row(
-      scope.context, scope.shard.chunks, [&](LocalIndex index) { return block_sizes[index] > 1; },
+      scope.context, scope.shard.chunks, [&](LocalIndex index) { return is_active.test_bit(index); },
       [&](LocalIndex index, std::span<const StateId> row) {
-        links[index] = HashLink::make_step(links[index].sum, row[symbol]);
+        links[index] = HashLink::make_step(addends[index], row[symbol]);
       });
   return links;
 }
@@ -29,16 +28,22 @@ Buffer<HashLink> make_links(const JumpScope& scope, std::span<const std::uint32_
 
 JumpColumns compute_path_hashes(const JumpScope& scope, Buffer<std::uint32_t> block_sizes,
                                 std::uint32_t symbol) {
-  const Buffer<HashLink> links =
-      follow_saved_paths<HashLink>(scope.context, LinkKind::kPathHashes, scope.is_resumed,
-                                   [&] { return make_links(scope, block_sizes, symbol); });
-
-  JumpColumns columns{.parameters = std::move(block_sizes), .values = Buffer<std::uint64_t>(links.size())};
+  Bitmap is_active(block_sizes.size());
+  JumpColumns columns{.parameters = std::move(block_sizes)};
   scope.for_each_member(scope.shard.chunks, [&](LocalIndex index, const StateBlock& member) {
-    columns.parameters[index] =
-        columns.parameters[index] > 1 ? get_parameter(member.block) : JumpRecord::kFixed;
-    columns.values[index] = links[index].sum;
+    if (std::exchange(columns.parameters[index], get_parameter(member.block)) > 1) is_active.set_bit(index);
   });
+  columns.values = scope.run_without_partition([&] {
+    const Buffer<HashLink> links = follow_saved_paths<HashLink>(
+        scope.context, LinkKind::kPathHashes, scope.is_resumed,
+        [&] { return make_links(scope, columns.parameters, is_active, symbol); });
+    Buffer<std::uint64_t> values(links.size());
+    std::ranges::transform(links, values.begin(), &HashLink::sum);
+    return values;
+  });
+  for (LocalIndex index{}; index < columns.parameters.size(); ++index) {
+    if (!is_active.test_bit(index)) columns.parameters[index] = JumpRecord::kFixed;
+  }
   return columns;
 }
 

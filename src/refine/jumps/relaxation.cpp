@@ -107,7 +107,7 @@ void Relaxation::follow_forest(std::span<const StateId> parents) {
   if (queue_.empty()) queue_ = {};
   Buffer<ValueLink> links(values_.size());
   for (LocalIndex index{}; index < links.size(); ++index) links[index] = {parents[index], 1, values_[index]};
-  follow_paths(context_, links);
+  follow_paths_within_budget(context_, links);
   for (LocalIndex index{}; index < links.size(); ++index) raise_value(index, links[index].value);
 }
 

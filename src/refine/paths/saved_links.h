@@ -2,6 +2,7 @@
 
 #include "refine/paths/follow_paths.h"
 #include "refine/search/saved_progress.h"
+#include "refine/spilled_arrays.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -10,6 +11,18 @@ template <PathLink Link>
 void follow_paths(const RefineContext& context, Buffer<Link>& links) {
   follow_paths(NodeLayout(context.shard),
                PathLimits::choose_limits(context.shard, context.options.batch_record_count), links);
+}
+
+/// Collective. Like that, but in place if a rank is short of memory.
+template <PathLink Link>
+void follow_paths_within_budget(const RefineContext& context, Buffer<Link>& links) {
+  constexpr std::uint64_t kBytesPerState = 72;
+  const Shard& shard = context.shard;
+  if (!is_true_on_any_rank(shard.communicator, lacks_memory(shard, kBytesPerState)))
+    return follow_paths(context, links);
+  follow_paths_in_place(NodeLayout(shard),
+                        PathLimits::choose_limits(shard, context.options.batch_record_count), links,
+                        /*finish_step=*/[] {});
 }
 
 /// Collective. Returns the result of follow_paths for the links of `make_links()`.
@@ -25,7 +38,7 @@ Buffer<Link> follow_saved_paths(const RefineContext& context, LinkKind kind, boo
   JumpProgress& progress = context.checkpoint.jump_progress;
   if (!is_resumed || (progress.link_kind != LinkKind::kNone && progress.link_kind != kind)) {
     Buffer<Link> links = make_links();
-    follow_paths(context, links);
+    follow_paths_within_budget(context, links);
     return links;
   }
   Buffer<Link> links = progress.link_kind == kind ? read_column<Link>(shard, progress.links) : make_links();

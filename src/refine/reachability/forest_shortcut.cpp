@@ -68,7 +68,7 @@ ForestShortcut::ForestShortcut(const RefineContext& context, DepthSearch& search
                        ? RootLink{kNoState, 0, state, RootLink::kMaxPriority, 0}
                        : RootLink{graph.parents[index], 1, state, graph.degree_widths[index], 0};
   }
-  follow_paths(context, links);
+  follow_paths_within_budget(context, links);
 
   distances_.resize(links.size());
   members_.reserve(std::ranges::count_if(links, &RootLink::distance));

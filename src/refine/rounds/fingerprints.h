@@ -6,6 +6,7 @@
 #include "refine/index/edge_index.h"
 #include "refine/rounds/splittable_states.h"
 #include "refine/rounds/state_changes.h"
+#include "refine/rounds/term_slices.h"
 #include "refine/split/fingerprint.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -14,6 +15,8 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 ///
 /// The sum is linear, which saves work twice. A set of symbols has one coefficient, the sum of those of its
 /// symbols. And a run of positions takes two additions to a difference array, whatever its length.
+///
+/// If memory is short, that array covers only a slice of the positions, and the terms wait for drain_states.
 class Fingerprints {
  public:
   static constexpr std::size_t kMaxBatchSize = StateFingerprint::kMaxBatchSize;
@@ -57,16 +60,24 @@ class Fingerprints {
   template <bool kMarksPositions>
   void add_terms(std::span<const ChangedRun> runs);
   void add_to_state(std::uint32_t position, Uint128 term);
+  void defer_term(std::uint32_t first, std::uint32_t end, const Uint128* coefficient, Uint128 factor);
+  void add_deferred_terms(std::span<const FingerprintTerm> terms);
+  void add_to_range(std::uint32_t first, std::uint32_t end, Uint128 term);
   void allocate_differences();
   bool is_dense() const;
-  void drain_marked_positions(StateBatch& batch);
-  void drain_all_positions(StateBatch& batch);
+  void drain_slice(std::size_t first_position, Visitor visit);
+  void drain_marked_positions(std::size_t first_position, StateBatch& batch);
+  void drain_all_positions(std::size_t first_position, StateBatch& batch);
 
-  std::size_t position_count_;  ///< With padding to whole words of a Bitmap.
+  std::size_t total_position_count_;  ///< With padding to whole words of a Bitmap.
+  unsigned slice_bits_ = 0;
+  std::optional<TermSlices> deferred_terms_;            ///< Set if there are slices.
+  std::size_t position_count_ = total_position_count_;  ///< Of a slice, with padding.
   const SplittableStates& tracked_states_;
   std::span<const EdgeIndex> indexes_;
   const FingerprintCoefficients& coefficients_;
-  Buffer<Uint128> set_coefficients_;  ///< For the symbol sets of each index.
+  /// 1, those of the halves of a value, and then those of the symbol sets of each index.
+  Buffer<Uint128> term_coefficients_;
   /// The fingerprint of each position minus that of the one before. After release_memory, only those of
   /// `marks_`.
   Buffer<Uint128> differences_;

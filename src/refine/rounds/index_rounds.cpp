@@ -16,7 +16,7 @@ constexpr StateCount kMaxPeakKeySpacing = 6;
 constexpr std::size_t kMaxDenseSpacing = 2;
 /// The part of kRoundBytesPerState that cannot spill: the partition, the block table, the fingerprints, the
 /// subscriptions and the changes.
-constexpr std::uint64_t kResidentBytesPerState = 48;
+constexpr std::uint64_t kResidentBytesPerState = scale_to_id_width(48);
 
 /// Collective.
 ChangePages restore_changes(const RefineContext& context, const Partition& partition) {
@@ -57,7 +57,8 @@ class IndexRounds {
   void run_round() {
     const RoundPlan plan = choose_round_plan(context_, last_round_.totals, rounds_.reachable_count);
     // 1. Propagate, and 2. fingerprint.
-    RoundKeys keys = collect_keys(plan);
+    if (rounds_.get_round() > 0) add_fingerprints(plan);
+    RoundKeys keys = collect_keys();
     if (keys.key_count > context_.shard.local_state_count / kMaxPeakKeySpacing) release_memory();
     // 3. Split, and 4. number.
     last_round_ = split_blocks(std::move(keys), plan);
@@ -68,7 +69,14 @@ class IndexRounds {
   }
 
  private:
-  RoundKeys collect_keys(const RoundPlan& plan) {
+  void add_fingerprints(const RoundPlan& plan) {
+    propagator_.deliver_messages(std::move(last_round_.pending), plan);
+    if (jump_planner_.is_check_due())
+      jump_planner_.consider_jump(
+          {partition_, fingerprints_, indexes_, propagator_.index_edges(), rounds_.recorder}, rounds_.log);
+  }
+
+  RoundKeys collect_keys() {
     const std::span<const BlockMembership> members = partition_.get_members();
     const auto get_member = [members](Position position) {
       const BlockMembership member = members[position];
@@ -82,10 +90,6 @@ class IndexRounds {
       };
       return splitter_.collect_label_keys(context_.input, find_position, get_member);
     }
-    propagator_.deliver_messages(std::move(last_round_.pending), plan);
-    if (jump_planner_.is_check_due())
-      jump_planner_.consider_jump(
-          {partition_, fingerprints_, indexes_, propagator_.index_edges(), rounds_.recorder}, rounds_.log);
     limit_held_keys();
     fingerprints_.drain_states([&](std::span<const StateFingerprint> states) {
       if (states.empty()) return;
@@ -169,6 +173,7 @@ Partition run_index_rounds(RoundSequence& rounds, absl::FunctionRef<Partition()>
   ChangePages changes = restore_changes(context, members);
   RankPartition partition(context, indexes, subscriptions ? &*subscriptions : nullptr, members);
   members = {};
+  if (subscriptions) subscriptions->release_in_degrees();
   {
     IndexRounds index_rounds(rounds, indexes, std::move(subscriptions), partition, std::move(changes));
     context.report_phase(Phase::kRounds);

@@ -50,6 +50,7 @@ Propagator::Propagator(const RefineContext& context, std::span<EdgeIndex> indexe
 const Subscriptions& Propagator::index_edges() {
   if (!subscriptions_) {
     subscriptions_ = build_subscriptions(context_, indexes_);
+    subscriptions_->release_in_degrees();
     fingerprints_.attach_indexes(indexes_);
   }
   return *subscriptions_;

@@ -57,6 +57,14 @@ class RankPartition {
   /// Frees what can be rebuilt.
   void release_memory() { member_index_.release_memory(); }
 
+  /// Spills the blocks of the states, and their sizes.
+  void spill_blocks(SpilledArrays& arrays) {
+    arrays.spill_array(members_);
+    arrays.spill_array(parent_blocks_);
+    arrays.spill_array(position_offsets_);
+    block_table_.spill_sizes(arrays);
+  }
+
  private:
   void append_members(const EdgeIndex& edges, const Subscriptions* subscriptions, const Partition& partition);
   void sort_by_state(std::span<TouchedState> states) const;

@@ -35,7 +35,7 @@ class KnownStates {
     for (LocalIndex index{}; index < shard.local_state_count; index = index.add_offset(group_size)) {
       const std::uint64_t word =
           is_visited.get_word(index / Bitmap::kWordBits) >> (index % Bitmap::kWordBits);
-      const auto bits = narrow_cast(word % (std::uint64_t{1} << group_size));
+      const auto bits = get_low_bits(word % (std::uint64_t{1} << group_size));
       if (bits != 0) groups.push_back({shard.get_state(index), bits});
     }
     for (const auto [state, bits] : all_gather_records<StateGroup>(shard.communicator, groups))

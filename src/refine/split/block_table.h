@@ -1,7 +1,7 @@
 #pragma once
 
 #include "refine/block_layout.h"
-#include "shard/shard.h"
+#include "refine/spilled_arrays.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -25,6 +25,12 @@ class BlockTable {
   LocalIndex get_slot(BlockSortKey order) const { return layout_.get_slot(order, rank_); }
   std::span<const StateId> get_sizes() const { return sizes_; }
   std::span<StateId> get_sizes() { return sizes_; }
+
+  void spill_sizes(SpilledArrays& arrays) { arrays.spill_array(sizes_); }
+  void spill_holders(SpilledArrays& arrays) {
+    arrays.spill_array(holder_offsets_);
+    arrays.spill_array(holder_lists_);
+  }
 
   bool lists_holders() const { return rank_bits_ != 0; }
   /// A superset of the ranks that hold members of `block`, without repetitions.
