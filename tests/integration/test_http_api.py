@@ -167,7 +167,7 @@ def test_request_is_refused_before_its_body_is_sent(cluster, headers, expected_s
 
 @pytest.mark.parametrize("body", [
     "", "{}", "[" * 30_000 + "]" * 30_000,
-    json.dumps({"shape": {"state_count": 2**32 + 1, "symbol_count": 1, "start_state": 0},
+    json.dumps({"shape": {"state_count": 2**64 + 1, "symbol_count": 1, "start_state": 0},
                 "first_state": 0, "row_count": 1}),
 ], ids=["empty", "no fields", "deep", "overflow"])
 def test_invalid_body_creates_no_job(cluster, job_name, body):
