@@ -1,7 +1,7 @@
 // The first exchange takes the sources and the new singletons to their regions. In each *pass*, the regions
 // then propagate what they have received. The next exchange takes the raised values to the owners of the
-// states, and those of outer nodes also to the regions of which the states are members. No value outlives the
-// radius of its source, so it needs at most kMaxHopCount such hops.
+// states. That of an outer node *hops* instead to the region of which the state is a member, unless it has
+// the length 0. No value outlives the radius of its source, so it needs at most kMaxHopCount hops.
 #include "refine/closure/closure.h"
 
 #include "refine/closure/radii.h"
@@ -30,9 +30,9 @@ struct ValueRecord {
   std::uint32_t reduced_tag;
 };
 
-struct Hop {
-  MemberAddress address;
-  ClosureValue value;
+struct HopRecord {
+  SliceId slice;
+  ValueRecord record;
 };
 
 /// Returns whether a state with `value` and `flags` has a record in the first exchange, as kHasClosureRecord.
@@ -51,15 +51,15 @@ bool mark_records(std::span<const Chunk> chunks, const ClosureValue* values, std
   return (all_flags & kHasClosureRecord) != 0;
 }
 
-/// Copies `nodes`, which are below `node_count`, to `output` in ascending order.
-void sort_distinct_nodes(std::span<const std::uint32_t> nodes, std::uint32_t node_count,
-                         std::uint32_t* output) {
-  if (nodes.size() <= node_count / Bitmap::kWordBits)
-    return sort_keys(std::span(output, std::ranges::copy(nodes, output).out));
+/// Sorts `nodes`, which are below `node_count`, and removes repetitions.
+void sort_distinct_nodes(Buffer<std::uint32_t>& nodes, std::uint32_t node_count) {
+  if (nodes.size() <= node_count / Bitmap::kWordBits) return sort_distinct_keys(nodes);
   Bitmap bitmap(node_count);
   for (const std::uint32_t node : nodes) bitmap.set_bit(node);
+  std::uint32_t* end = nodes.data();
   bitmap.for_each_set_bit(0, node_count,
-                          [&](std::size_t node) { *output++ = static_cast<std::uint32_t>(node); });
+                          [&](std::size_t node) { *end++ = static_cast<std::uint32_t>(node); });
+  nodes.resize(end - nodes.data());
 }
 
 /// `states` are those of the run of `records`.
@@ -107,22 +107,28 @@ class PassRunner {
   std::uint64_t solve_region(std::uint32_t unit, const Region& region, unsigned pass, UnitExchange& incoming,
                              UnitExchange& outgoing) {
     restore_values(unit, region);
-
+    raised_nodes_.clear();
     incoming.take_packets(unit, [&](SliceId slice, Bytes bytes) {
+      if (pass != 0) return add_hops(region, std::move(bytes).reinterpret_as<HopRecord>());
       const std::uint32_t first_node = find_run(region.runs, slice).first_node;
-      for (const ValueRecord& record : std::move(bytes).reinterpret_as<ValueRecord>()) {
-        if (pass == 0) {
-          add_source(unit, first_node + record.position / 2, record.get_value(), record.position % 2 != 0);
-        } else if (record.get_value() > values_[first_node + record.position]) {
-          add_seed(first_node + record.position, record.get_value());
-        }
-      }
+      for (const ValueRecord& record : std::move(bytes).reinterpret_as<ValueRecord>())
+        add_source(unit, first_node + record.position / 2, record.get_value(), record.position % 2 != 0);
     });
-    const std::span<const std::uint32_t> raised_nodes =
-        propagator_.propagate_values(region.predecessors, values_);
-    const std::uint64_t hop_count = send_results(unit, region, raised_nodes, outgoing);
+    raised_nodes_.append(propagator_.propagate_values(region.predecessors, values_));
+    send_results(unit, region, outgoing);
     if (pass < kMaxHopCount) earlier_values_[unit] = store_.store_values(std::move(values_));
-    return hop_count;
+    return send_hops(outgoing);
+  }
+
+  void add_hops(const Region& region, std::span<const HopRecord> hops) {
+    const NodeRun* run = nullptr;
+    for (const auto& [slice, record] : hops) {
+      if (run == nullptr || run->peer != slice) run = &find_run(region.runs, slice);
+      const std::uint32_t node = run->first_node + record.position;
+      if (record.get_value() <= values_[node]) continue;
+      add_seed(node, record.get_value());
+      raised_nodes_.push_back(node);
+    }
   }
 
   void restore_values(std::uint32_t unit, const Region& region) {
@@ -149,48 +155,50 @@ class PassRunner {
     propagator_.add_seed(node, value);
   }
 
-  /// Returns the number of hops.
-  std::uint64_t send_results(std::uint32_t unit, const Region& region,
-                             std::span<const std::uint32_t> raised_nodes, UnitExchange& exchange) {
-    sorted_nodes_.resize(raised_nodes.size() + 1);
-    sort_distinct_nodes(raised_nodes, region.get_node_count(), sorted_nodes_.data());
-    sorted_nodes_.back() = UINT32_MAX;
-    records_.resize(raised_nodes.size());
-    std::uint64_t hop_count = 0;
-    const std::uint32_t* node = sorted_nodes_.data();
+  /// Leaves the hops to send_hops.
+  void send_results(std::uint32_t unit, const Region& region, UnitExchange& exchange) {
+    sort_distinct_nodes(raised_nodes_, region.get_node_count());
+    records_.resize(raised_nodes_.size());
+    raised_nodes_.push_back(UINT32_MAX);
+    const std::uint32_t* node = raised_nodes_.data();
+    const ClosureValue* const values = values_.data();
     const MemberAddress* outer_addresses = region.outer_addresses.data();
     for (const NodeRun run : region.runs) {
       ValueRecord* end = records_.data();
       for (; *node < run.get_member_end(); ++node)
-        *end++ = ValueRecord::split_value(*node - run.first_node, values_[*node]);
+        *end++ = ValueRecord::split_value(*node - run.first_node, values[*node]);
       raised_count_ += end - records_.data();
-      hops_.clear();
       for (; *node < run.get_end(); ++node) {
-        *end++ = ValueRecord::split_value(*node - run.first_node, values_[*node]);
-        if (get_length(values_[*node]) != 0)
-          hops_.push_back({outer_addresses[*node - run.get_member_end()], values_[*node]});
+        if (get_length(values[*node]) == 0) {
+          *end++ = ValueRecord::split_value(*node - run.first_node, values[*node]);
+          continue;
+        }
+        const MemberAddress address = outer_addresses[*node - run.get_member_end()];
+        hop_order_.push_back(pack_pair(address.region, narrow_cast(hops_.size())));
+        hops_.push_back({run.peer, ValueRecord::split_value(address.position, values[*node])});
       }
       outer_addresses += run.outer_count;
       if (end == records_.data()) continue;
       exchange.send_packet(layout_.locate_slice(run.peer), index_.get_region_id(unit),
                            std::span(records_.data(), end));
-      send_hops(run.peer, exchange);
-      hop_count += hops_.size();
     }
-    return hop_count;
   }
 
-  void send_hops(SliceId slice, UnitExchange& exchange) {
-    std::ranges::sort(hops_, {},
-                      [](const Hop& hop) { return pack_pair(hop.address.region, hop.address.position); });
-    for (const Hop* hop = hops_.begin(); hop != hops_.end();) {
-      const RegionId region = hop->address.region;
+  /// Sends one packet to each region, and returns the number of hops.
+  std::uint64_t send_hops(UnitExchange& exchange) {
+    sort_keys(std::span(hop_order_));
+    for (const std::uint64_t* key = hop_order_.begin(); key != hop_order_.end();) {
+      const RegionId region = get_high(*key);
       if (region == kNoRegion)
         throw CorruptDataError("a closure value of nonzero length has left the regions");
-      for (hop_records_.clear(); hop != hops_.end() && hop->address.region == region; ++hop)
-        hop_records_.push_back(ValueRecord::split_value(hop->address.position, hop->value));
-      exchange.send_packet(layout_.locate_region(region), slice, hop_records_);
+      for (hop_records_.clear(); key != hop_order_.end() && get_high(*key) == region; ++key)
+        hop_records_.push_back(hops_[get_low(*key)]);
+      exchange.send_packet(layout_.locate_region(region), /*key=*/0, hop_records_);
     }
+    const std::uint64_t hop_count = hops_.size();
+    hops_.clear();
+    hop_order_.clear();
+    return hop_count;
   }
 
   void receive_results(UnitExchange& exchange) {
@@ -217,9 +225,10 @@ class PassRunner {
   Buffer<ClosureValue> values_;  ///< By node of the current region.
 
   Buffer<ValueRecord> records_;
-  Buffer<Hop> hops_;
-  Buffer<ValueRecord> hop_records_;
-  Buffer<std::uint32_t> sorted_nodes_;
+  Buffer<HopRecord> hops_;
+  Buffer<std::uint64_t> hop_order_;  ///< The region of each of `hops_`, and its index.
+  Buffer<HopRecord> hop_records_;
+  Buffer<std::uint32_t> raised_nodes_;
 };
 
 }  // namespace
