@@ -7,18 +7,22 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-enum class PathEnd : std::uint32_t { kUnknown, kRoot, kCycle };
-
-/// With PathEnd::kRoot, `next` is the root, and `length` the depth.
+/// Once it is final, `next` is the root and the length is the depth, or `next` is kNoState after a cycle.
 struct AncestorLink {
-  static AncestorLink make_empty(StateId node) { return {node, 0, PathEnd::kUnknown}; }
-  bool is_final() const { return end != PathEnd::kUnknown; }
-  void append_path(const AncestorLink& suffix) { *this = {suffix.next, length + suffix.length, suffix.end}; }
-  void close_cycle() { end = PathEnd::kCycle; }
+  static AncestorLink make_link(StateId next, std::uint64_t length, bool is_final) {
+    return {next, narrow_cast(2 * std::min(length, kMaxTreeDepth) + (is_final ? 1 : 0))};
+  }
+  static AncestorLink make_empty(StateId node) { return {node, 0}; }
+  bool is_final() const { return length_and_flag % 2 != 0; }
+  bool ends_in_cycle() const { return next == kNoState; }
+  std::uint64_t get_length() const { return length_and_flag / 2; }
+  void append_path(const AncestorLink& suffix) {
+    *this = make_link(suffix.next, get_length() + suffix.get_length(), suffix.is_final());
+  }
+  void close_cycle() { *this = make_link(kNoState, 0, true); }
 
   PackedId next;
-  PackedId length;
-  PathEnd end;
+  std::uint32_t length_and_flag;
 };
 
 /// `minimum` is the smallest state of the path, and once that is final, of its cycle.
@@ -48,9 +52,9 @@ struct NestedLink : RootLink {
   PackedId inner_depth;
 };
 
-AncestorLink make_link(StateId state, StateId parent) {
-  return parent == kNoState ? AncestorLink{state, 0, PathEnd::kRoot}
-                            : AncestorLink{parent, 1, PathEnd::kUnknown};
+AncestorLink make_parent_link(StateId state, StateId parent) {
+  return parent == kNoState ? AncestorLink::make_link(state, 0, true)
+                            : AncestorLink::make_link(parent, 1, false);
 }
 
 /// Collective. Makes the smallest state of each cycle a root, and repeats the `links` that end in a cycle.
@@ -61,7 +65,7 @@ void cut_cycles(const NodeLayout& layout, const PathLimits& limits, std::span<co
   Buffer<LocalIndex> indexes;
   Buffer<MinimumLink> minimums(links.size());
   for (LocalIndex index{}; index < links.size(); ++index) {
-    const bool has_cycle = links[index].end == PathEnd::kCycle;
+    const bool has_cycle = links[index].ends_in_cycle();
     minimums[index] = {has_cycle ? parents[index] : kNoState, layout.get_node(index)};
     if (has_cycle && is_gathered) indexes.push_back(index);
   }
@@ -73,8 +77,8 @@ void cut_cycles(const NodeLayout& layout, const PathLimits& limits, std::span<co
       layout.get_shard(), limits.is_memory_short, [&] { finish_links(minimums); }, links);
   for (LocalIndex index{}; index < links.size(); ++index) {
     const StateId state = layout.get_node(index);
-    if (links[index].end == PathEnd::kCycle)
-      links[index] = make_link(state, minimums[index].minimum == state ? kNoState : parents[index]);
+    if (links[index].ends_in_cycle())
+      links[index] = make_parent_link(state, minimums[index].minimum == state ? kNoState : parents[index]);
   }
   minimums = {};
   finish_links(links);
@@ -83,13 +87,13 @@ void cut_cycles(const NodeLayout& layout, const PathLimits& limits, std::span<co
 /// Collective. Requires that all `links` are final.
 Buffer<TreePosition> list_positions(const NodeLayout& layout, const PathLimits& limits,
                                     std::span<const StateId> parents, Buffer<AncestorLink> links) {
-  const std::uint64_t local_count = std::ranges::count(links, PathEnd::kCycle, &AncestorLink::end);
+  const std::uint64_t local_count = std::ranges::count_if(links, &AncestorLink::ends_in_cycle);
   const std::uint64_t cycle_link_count =
       sum_summaries(exchange_summaries(layout.get_shard().communicator, {local_count}), 0);
   if (cycle_link_count != 0) cut_cycles(layout, limits, parents, cycle_link_count, links);
   Buffer<TreePosition> positions(links.size());
   for (LocalIndex index{}; index < links.size(); ++index)
-    positions[index] = {links[index].next, links[index].length};
+    positions[index] = {links[index].next, to_id(links[index].get_length())};
   return positions;
 }
 
@@ -125,7 +129,7 @@ Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> par
   const NodeLayout layout(shard);
   Buffer<AncestorLink> links(parents.size());
   for (LocalIndex index{}; index < links.size(); ++index)
-    links[index] = make_link(shard.get_state(index), parents[index]);
+    links[index] = make_parent_link(shard.get_state(index), parents[index]);
   follow_paths(layout, limits, links);
   return list_positions(layout, limits, parents, std::move(links));
 }
@@ -153,8 +157,7 @@ NestedPositions find_nested_positions(const Shard& shard, Buffer<StateId>& paren
   links = {};
   Buffer<AncestorLink> inner_links(parents.size());
   std::ranges::transform(std::exchange(positions.inner, {}), inner_links.begin(), [](TreePosition position) {
-    return AncestorLink{position.root, position.depth,
-                        position.root == kNoState ? PathEnd::kCycle : PathEnd::kRoot};
+    return AncestorLink::make_link(position.root, position.depth, true);
   });
   positions.inner = list_positions(layout, limits, parents, std::move(inner_links));
   return positions;

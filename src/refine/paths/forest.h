@@ -5,13 +5,16 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
+/// The depths of find_tree_positions saturate here.
+inline constexpr std::uint64_t kMaxTreeDepth = INT32_MAX;
+
 struct TreePosition {
   StateId root;
   StateCount depth;
 };
 
 /// Collective. `parents` is by LocalIndex, and has kNoState for a root. Returns the position of each state.
-/// The smallest state of a cycle is a root too. Takes about 20 exchanges, and 20 bytes a state.
+/// The smallest state of a cycle is a root too. Takes about 20 exchanges, and 16 bytes a state.
 Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> parents,
                                          const PathLimits& limits);
 
