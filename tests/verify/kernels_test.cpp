@@ -190,10 +190,7 @@ TEST(MultisetHasherTest, ACountEqualsAsManyCopiesInAnyOrder) {
   }
   std::ranges::shuffle(copies, random);
   MultisetBuilder builder(hasher);
-  for (const MultisetElement& element : copies) {
-    builder.add_element(element);
-    builder.add_element(element, /*is_selected=*/false);
-  }
+  for (const MultisetElement& element : copies) builder.add_element(element);
   const MultisetHash hash = builder.take_hash();
   EXPECT_EQ(hash, hasher.hash_elements(counted));
   EXPECT_EQ(hash.size, copies.size());

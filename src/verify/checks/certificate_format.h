@@ -79,7 +79,7 @@ class RecordCursor {
   }
 
   /// Has an effect only in the piece of the last read.
-  void prefetch_record(std::uint32_t index) const {
+  [[gnu::always_inline]] void prefetch_record(std::uint32_t index) const {
     __builtin_prefetch(piece_->records.data() +
                        std::min<std::size_t>(index - piece_offset_, piece_->records.size()));
   }

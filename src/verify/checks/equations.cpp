@@ -31,10 +31,6 @@ inline EquationCheck::Blocks EquationCheck::find_blocks(std::uint32_t node_index
   // Here and below, masks replace unpredictable branches.
   const std::uint32_t before =
       after ^ (-static_cast<std::uint32_t>(node.birth == birth) & (after ^ node.parent_index));
-  for (const std::uint32_t first_record : {node.first_record, forest_.nodes[before].first_record}) {
-    __builtin_prefetch(&forest_.record_keys[first_record]);
-    __builtin_prefetch(&forest_.record_values[first_record]);
-  }
   return {before, after};
 }
 

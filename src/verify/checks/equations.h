@@ -71,7 +71,6 @@ class EquationCheck {
   void hash_successor_values(Equation equation, const NodeHandle* targets);
   void check_path_hashes(Equation equation, const NodeHandle* targets);
   std::uint64_t find_successor_value(Equation equation, std::uint32_t lane, const NodeHandle* targets);
-  /// Also prefetches their records.
   Blocks find_blocks(std::uint32_t node_index, std::uint32_t rule) const;
 
   std::span<const RoundRule> rules_;
@@ -86,7 +85,7 @@ class EquationCheck {
   Buffer<Equation> recorded_path_equations_;  ///< Those in which the state may have a value.
   std::array<Successor, 256> successors_;
   Buffer<MarkedTarget> distance_targets_;
-  Buffer<Blocks> blocks_;                     ///< Of one step.
+  Buffer<Blocks> blocks_;  ///< Of one step. Two short loops overlap more of their dependent reads than one.
   Buffer<std::uint64_t> greatest_distances_;  ///< Of the targets, by slot.
   Buffer<LinearHash> results_;                ///< By slot. The first stands for a round without a rule.
 };

@@ -4,33 +4,46 @@
 #include "verify/kernels/row_hashes.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+namespace {
+
+/// Returns the rows whose element of `values` passes `is_selected`, which is unpredictable.
+Buffer<RowOffset> select_rows(std::span<const StateId> values, auto is_selected) {
+  Buffer<RowOffset> rows(values.size());
+  std::size_t count = 0;
+  for (RowOffset row = 0; row < values.size(); ++row) {
+    rows[count] = row;
+    count += static_cast<std::size_t>(is_selected(values[row]));
+  }
+  rows.resize(count);
+  return rows;
+}
+
+}  // namespace
 
 void EquivalenceCheck::add_output_rows(const RowWalk& walk) {
   hash_rows(walk, walk.get_rows().patch_targets, hasher_.get_linear_hasher(), output_hashes_);
   MultisetBuilder members(hasher_);
-  for (RowOffset row = 0; row < member_counts_.size(); ++row)
-    members.add_element({first_output_state_ + row, 0, output_hashes_[row], member_counts_[row]},
-                        member_counts_[row] != 0);
+  for (const RowOffset row : select_rows(member_counts_, [](StateCount count) { return count != 0; }))
+    members.add_element({first_output_state_ + row, 0, output_hashes_[row], member_counts_[row]});
   sums_.expected_members += members.take_hash();
 }
 
 void EquivalenceCheck::check_members(const InputPiece& piece, std::span<const LinearHash> hashes) {
-  MultisetBuilder distant_members(hasher_);
-  for (RowOffset row = 0; row < hashes.size(); ++row) {
-    const StateId output_state = piece.output_states[row];
-    const bool is_distant = output_state < first_output_state_;
-    distant_members.add_element({output_state, 0, hashes[row]}, is_distant);
-    // The numbering check leaves only the distant and the unreachable states outside the piece.
-    const auto& left = hashes[row].sums;
-    const auto& right =
-        output_hashes_[std::min<std::size_t>(output_state - first_output_state_, member_counts_.size())].sums;
-    const std::uint64_t difference = (left[0] ^ right[0]) | (left[1] ^ right[1]) | (left[2] ^ right[2]);
-    // A product replaces an unpredictable branch.
-    if (difference * static_cast<std::uint64_t>(!is_distant) != 0 && output_state != kNoState) {
+  const std::span<const StateId> output_states = piece.output_states;
+  // The numbering check leaves only the distant and the unreachable states outside the piece.
+  for (const RowOffset row : select_rows(output_states, [&](StateId state) {
+         return state - first_output_state_ < kNoState - first_output_state_;
+       })) {
+    const std::size_t output_row = output_states[row] - first_output_state_;
+    if (output_row >= output_hashes_.size() || hashes[row] != output_hashes_[output_row]) {
       fail_check("output state {} and its members have different rows, such as that of state {}",
-                 output_state, piece.first_state + row);
+                 output_states[row], piece.first_state + row);
     }
   }
+  MultisetBuilder distant_members(hasher_);
+  for (const RowOffset row :
+       select_rows(output_states, [&](StateId state) { return state < first_output_state_; }))
+    distant_members.add_element({output_states[row], 0, hashes[row]});
   sums_.distant_members += distant_members.take_hash();
 }
 

@@ -20,9 +20,7 @@ class EquivalenceCheck {
         sums_(context.progress.totals.input),
         first_output_state_(first_output_state),
         member_counts_(member_counts),
-        output_hashes_(member_counts.size() + 1) {
-    output_hashes_.back() = {};
-  }
+        output_hashes_(member_counts.size()) {}
 
   /// Gets the rows of those output states, if there are any, before the input pieces.
   void add_output_rows(const RowWalk& walk);
@@ -40,7 +38,7 @@ class EquivalenceCheck {
   InputSums& sums_;
   StateId first_output_state_;
   std::span<const StateId> member_counts_;
-  Buffer<LinearHash> output_hashes_;  ///< A further one stands for any other output state.
+  Buffer<LinearHash> output_hashes_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -41,8 +41,8 @@ class SignatureCheck {
     walk.visit_indexes(patch_handles_, [&](const RowWindow<NodeHandle>& window) {
       prefetch_rows(window.steps);
       list_subblocks(window.steps);
-      equations_.check_window(window, open_states_);
       block_hasher_.hash_blocks(window, queries_, block_hashes_);
+      equations_.check_window(window, open_states_);
       key_words_.resize(subblocks_.size());
       for (std::size_t index = 0; index < subblocks_.size(); ++index)
         key_words_[index] = add_subblock(window, subblocks_[index], block_hashes_[index]);

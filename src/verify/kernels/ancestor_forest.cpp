@@ -31,9 +31,31 @@ void AncestorForest::append_padding() {
   record_values.append(std::array<std::uint64_t, kRecordPadding>{});
 }
 
-void AncestorForest::prefetch_ancestors(std::span<NodeHandle> indexes) const {
-  for (NodeHandle& index : indexes) __builtin_prefetch(&nodes[index &= ~kHasDistance]);
-  for (const NodeHandle index : indexes) __builtin_prefetch(&nodes[nodes[index].parent_index]);
+void AncestorForest::prefetch_ancestors(std::span<NodeHandle> handles) const {
+  for (const NodeHandle handle : handles) __builtin_prefetch(&nodes[handle & ~kHasDistance]);
+  std::size_t marked_count = 0;
+  for (const NodeHandle handle : handles) {
+    __builtin_prefetch(&nodes[nodes[handle & ~kHasDistance].parent_index]);
+    handles[marked_count] = handle & ~kHasDistance;
+    marked_count += handle / kHasDistance;
+  }
+  for (const std::uint32_t index : handles.first(marked_count)) {
+    __builtin_prefetch(&record_rules[index]);
+    __builtin_prefetch(&nodes[index + 1]);
+    __builtin_prefetch(&nodes[nodes[index].parent_index + 1]);
+  }
+  // Not in a lambda: GCC deletes the calls of a function that only prefetches.
+  for (int level = 0; level < 2; ++level) {
+    for (std::uint32_t& index : handles.first(marked_count)) {
+      const std::size_t first = nodes[index].first_record;
+      __builtin_prefetch(&record_keys[first]);
+      __builtin_prefetch(&record_keys[first + kRecordPadding - 1]);
+      __builtin_prefetch(&record_values[first]);
+      __builtin_prefetch(&record_values[nodes[index + 1].first_record]);
+      index = nodes[index].parent_index;
+      __builtin_prefetch(&nodes[index]);
+    }
+  }
 }
 
 void AncestorForest::find_own_rules(std::uint32_t first, std::uint32_t end) {

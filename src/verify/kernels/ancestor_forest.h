@@ -20,7 +20,7 @@ inline constexpr NodeHandle kHasDistance = 1U << 31;
 /// Some output states, each with the ancestors and the records of some RoundRange.
 struct AncestorForest {
   /// This many elements after the last record are readable.
-  static constexpr std::size_t kRecordPadding = 9;
+  static constexpr std::size_t kRecordPadding = 8;
 
   /// Leaves room for append_padding.
   void resize_arrays(std::size_t node_count, std::size_t record_count);
@@ -37,9 +37,9 @@ struct AncestorForest {
     return index;
   }
 
-  /// Brings the nodes `indexes` and their parents into the cache. Level by level,
-  /// the cache misses overlap. Overwrites `indexes`.
-  void prefetch_ancestors(std::span<NodeHandle> indexes) const;
+  /// Brings the nodes of `handles` and their parents into the cache, and their records if they may have a
+  /// distance. Level by level, the cache misses overlap. Overwrites `handles`.
+  void prefetch_ancestors(std::span<NodeHandle> handles) const;
 
   // Unless `record_rules` is empty, both set its elements [`first`, `end`). The second requires a valid
   // lineage, and the first for all nodes. Threads may call it for different nodes.

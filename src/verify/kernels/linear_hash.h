@@ -20,7 +20,9 @@ struct LinearHash {
   LinearHash operator-(const LinearHash& other) const {
     return {{sums[0] - other.sums[0], sums[1] - other.sums[1], sums[2] - other.sums[2]}};
   }
-  bool operator==(const LinearHash&) const = default;
+  bool operator==(const LinearHash& other) const {
+    return ((sums[0] ^ other.sums[0]) | (sums[1] ^ other.sums[1]) | (sums[2] ^ other.sums[2])) == 0;
+  }
 
   std::array<std::uint64_t, kSumCount> sums{};
 };

@@ -78,10 +78,8 @@ class MultisetBuilder {
  public:
   explicit MultisetBuilder(const MultisetHasher& hasher) : hasher_(hasher) {}
 
-  /// Ignores `element` unless `is_selected`, without a branch.
-  void add_element(const MultisetElement& element, bool is_selected = true) {
-    pending_[pending_count_] = element;
-    pending_count_ += static_cast<std::size_t>(is_selected);
+  void add_element(const MultisetElement& element) {
+    pending_[pending_count_++] = element;
     if (pending_count_ == pending_.size()) hash_ = take_hash();
   }
 

@@ -18,7 +18,7 @@ struct FoundRecord {
   constexpr simd::Full128<std::uint32_t> kKeyTag;
   constexpr std::uint32_t kLaneCount = simd::MaxLanes(kKeyTag);
   constexpr std::uint32_t kMaxComparedCount = 2 * kLaneCount;
-  static_assert(kMaxComparedCount < AncestorForest::kRecordPadding);
+  static_assert(kMaxComparedCount <= AncestorForest::kRecordPadding);
 
   std::size_t first = forest.nodes[node_index].first_record;
   std::size_t count = forest.nodes[node_index + std::size_t{1}].first_record - first;
@@ -33,7 +33,8 @@ struct FoundRecord {
   const std::size_t index =
       std::countr_zero(match_keys(0) | match_keys(kLaneCount) | 1U << kMaxComparedCount);
   const std::uint64_t presence_mask = -static_cast<std::uint64_t>(index < count);
-  return {forest.record_values[first + index] & presence_mask, presence_mask};
+  // An absent record must not cost a cache line of its own.
+  return {forest.record_values[first + (index & presence_mask)] & presence_mask, presence_mask};
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
