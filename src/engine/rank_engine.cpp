@@ -27,10 +27,9 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
   if (shard.rank != 0) checkpoint = decode_checkpoint(encoded);
 }
 
-/// The copies last through the rounds, so they get only memory that nothing else could need.
+/// The copies last from the numbering of the result until the verifier has read them.
 std::uint64_t get_certificate_cache_capacity(const Shard& shard) {
-  constexpr std::uint64_t kReservedBytesPerState = 400;
-  // The traces of all passes and the lineage take at most 24.
+  constexpr std::uint64_t kReservedBytesPerState = 128;
   constexpr std::uint64_t kMaxBytesPerState = 32;
   if (!shard.store.is_remote()) return 0;
   return std::min(shard.memory.get_spare_bytes(kReservedBytesPerState * shard.local_state_count),

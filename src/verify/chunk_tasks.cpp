@@ -130,8 +130,8 @@ std::vector<std::optional<SignaturePiece>> list_signature_pieces(std::span<const
     const TaskPiece* output = find_output_piece(task);
     Buffer<SplitCount> splits = decode_column<SplitCount>(task, kSplitColumn);
     if (output != nullptr && (has_part(task, kBirthPart) || !splits.empty())) {
-      piece->emplace(to_id(output->location.first_state), *output->rows,
-                     decode_column<Birth>(task, kBirthColumn), std::move(splits));
+      piece->emplace(SignaturePiece{to_id(output->location.first_state), *output->rows,
+                                    decode_column<Birth>(task, kBirthColumn), std::move(splits)});
     }
     ++piece;
   }
