@@ -74,12 +74,12 @@ LocalInput read_local_input(const Shard& shard, const VerificationTask& task, Pr
   return input;
 }
 
-/// Collective. Returns tasks for all that the saved progress does not cover. `reachability` is null if that
+/// Returns tasks for all that the saved progress does not cover. `reachability` is null if that
 /// covers the input rows.
 std::vector<PieceTask> make_tasks(const Context& context, std::vector<TaskPiece> input_pieces,
                                   const ReachabilityCheck* reachability, Buffer<StateId> member_counts,
-                                  const OutputPieces& output_pieces, const LocalCertificate& certificate) {
-  const Splits splits(context, certificate.get_origins(), output_pieces);
+                                  const OutputPieces& output_pieces, const LocalCertificate& certificate,
+                                  const Splits& splits) {
   const StateId signature_position = context.progress.get_saved_signatures().position;
   std::vector<PieceTask> tasks;
   auto next_piece = input_pieces.begin();
@@ -139,6 +139,9 @@ Totals sweep_rows(const Context& context, LocalInput input, std::optional<Distin
   const OutputPieces output_pieces = locate_output_pieces(context);
   CertificateReader reader(context, output_pieces);
   PrefetchedPieces first_rows(context.shard.store, output_pieces.rows, choose_batch_bytes(context) / 4);
+  LocalCertificate certificate = reader.read_lineage();
+  // Counting the children takes the most memory, so it precedes the member counts.
+  std::optional<Splits> splits(std::in_place, context, certificate.get_origins(), output_pieces);
   Buffer<StateId> member_counts;
   std::unique_ptr<ReachabilityCheck> reachability;
   if (context.progress.get_saved_input().position != kNoState) {
@@ -147,9 +150,9 @@ Totals sweep_rows(const Context& context, LocalInput input, std::optional<Distin
                                                        std::move(input.search_depths));
   }
   input.state_map = {};
-  LocalCertificate certificate = reader.read_lineage();
   std::vector<PieceTask> tasks = make_tasks(context, std::move(input.pieces), reachability.get(),
-                                            std::move(member_counts), output_pieces, certificate);
+                                            std::move(member_counts), output_pieces, certificate, *splits);
+  splits.reset();
   const std::size_t batch_bytes = choose_batch_bytes(context);
   // The other half is slack.
   const auto get_spare_bytes = [&, used_bytes =
