@@ -72,13 +72,8 @@ void measure_rank(const Shard& shard, const Dataset& dataset) {
   Buffer<std::uint32_t> values(ghosts.get_slot_count(), 0);
   for (const unsigned period : {100, 2}) measure_push(shard, ghosts, values, period);
   const Buffer<std::uint64_t> coefficients(shard.shape.symbol_count, mix_bits(0));
-  const Buffer<Uint128> wide_coefficients(shard.shape.symbol_count, ~Uint128{mix_bits(0)});
-  time_sweep(shard, "sums of 64 bits", [&](const Chunk& chunk) {
-    graph->sum_rows<std::uint64_t, std::uint32_t>(chunk, coefficients, values);
-  });
-  time_sweep(shard, "sums of 128 bits", [&](const Chunk& chunk) {
-    graph->sum_rows<Uint128, std::uint32_t>(chunk, wide_coefficients, values);
-  });
+  time_sweep(shard, "sums",
+             [&](const Chunk& chunk) { graph->sum_rows<std::uint32_t>(chunk, coefficients, values); });
   time_sweep(shard, "targets on a symbol", [&](const Chunk& chunk) { graph->find_targets(chunk, 0); });
   time_sweep(shard, "symbol masks", [&](const Chunk& chunk) {
     graph->mask_symbols(chunk, 0, [&](Slot slot) { return values[slot] != 0; });

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "generate/generator.h"
+#include "refine/sweep/change_codec.h"
 #include "tests/support/swept_ranks.h"
 #include "tests/support/temporary_directory.h"
 
@@ -46,24 +47,32 @@ void expect_pushed_values(const Shard& shard, const Ghosts& ghosts, Buffer<std::
     ASSERT_EQ(values[slot], get_value(ghosts.get_state(slot)));
 }
 
+/// Ranges of 1,000 states alternate between dense and sparse values.
+void expect_pushed_changes(const Shard& shard, const Ghosts& ghosts) {
+  const auto get_change = [](StateId state) {
+    return state / 1000 % 2 == 0 || state % 20 == 0 ? get_low_bits(get_value(state)) : 0;
+  };
+  Buffer<std::uint32_t> values(ghosts.get_slot_count(), 7);
+  for (Slot slot = 0; slot < shard.local_state_count; ++slot)
+    values[slot] = get_change(ghosts.get_state(slot));
+  ghosts.push_values<std::uint32_t, ChangeCodec>(values);
+  for (Slot slot = 0; slot < values.size(); ++slot)
+    ASSERT_EQ(values[slot], get_change(ghosts.get_state(slot)));
+}
+
 void expect_sums(const Automaton& input, const Shard& shard, const SweepGraph& graph,
                  std::span<const std::uint64_t> values) {
-  Buffer<Uint128> coefficients;
-  Buffer<std::uint64_t> low_coefficients;
-  for (std::uint32_t symbol = 0; symbol < input.shape.symbol_count; ++symbol) {
-    coefficients.push_back(Uint128{mix_bits(~symbol)} << 64 | mix_bits(symbol));
-    low_coefficients.push_back(mix_bits(symbol));
-  }
+  Buffer<std::uint64_t> coefficients;
+  for (std::uint32_t symbol = 0; symbol < input.shape.symbol_count; ++symbol)
+    coefficients.push_back(mix_bits(symbol));
   for (const Chunk& chunk : shard.chunks) {
-    const std::span sums = graph.sum_rows<Uint128>(chunk, coefficients, values);
-    const std::span low_sums = graph.sum_rows<std::uint64_t>(chunk, low_coefficients, values);
+    const std::span sums = graph.sum_rows(chunk, coefficients, values);
     ASSERT_EQ(sums.size(), chunk.state_count);
     for (std::size_t row = 0; row < sums.size(); ++row) {
-      Uint128 expected = 0;
+      std::uint64_t expected = 0;
       for (std::size_t symbol = 0; symbol < coefficients.size(); ++symbol)
         expected += coefficients[symbol] * get_value(input.rows.get_row(chunk.first_state + row)[symbol]);
-      ASSERT_TRUE(sums[row] == expected);
-      ASSERT_EQ(low_sums[row], static_cast<std::uint64_t>(expected));
+      ASSERT_EQ(sums[row], expected);
     }
   }
 }
@@ -110,6 +119,7 @@ std::uint64_t check_graph(const Automaton& input, Rank rank_count, const RankMem
     memory_bytes += graph.get_memory_bytes();
     Buffer<std::uint64_t> values;
     expect_pushed_values(shard, graph.get_ghosts(), values);
+    expect_pushed_changes(shard, graph.get_ghosts());
     expect_sums(input, shard, graph, values);
     for (const Chunk& chunk : shard.chunks) expect_targets(input, chunk, graph);
     Buffer<std::uint32_t> counts = graph.count_predecessors();

@@ -47,10 +47,8 @@ void CertificateRecorder::encode_columns() {
 void CertificateRecorder::finish_round(GetBlock get_block, BlockRecords::RunVisitor log_run) {
   if (!rule_) return;
   const auto add_values = [&](std::uint16_t lane, const Buffer<KeyedValue>& values) {
-    for (const auto [index, value] : values) {
-      if (const BlockId block = get_block(LocalIndex(index)); block != kNoBlock)
-        add_record(RecordKind::kValue, block, value, lane);
-    }
+    for (const auto [index, value] : values)
+      add_record(RecordKind::kValue, get_block(LocalIndex(index)), value, lane);
   };
   for (Bytes& encoded : std::exchange(staged_runs_, {})) {
     ByteReader reader(encoded);

@@ -15,7 +15,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 /// cost bytes in the log.
 class CertificateRecorder {
  public:
-  /// Returns the block of a state, or kNoBlock to drop its staged values.
+  /// Returns the block of a state.
   using GetBlock = absl::FunctionRef<BlockId(LocalIndex)>;
 
   explicit CertificateRecorder(const RefineContext& context)

@@ -130,7 +130,7 @@ class SweepRounds {
         continue;
       std::span<const std::uint64_t> row_sums;
       if (is_affected.test_bit(chunk.first_index >> shard_.chunk_bits))
-        row_sums = graph_.sum_rows<std::uint64_t, ChildIndex>(chunk, coefficients_, states_.child_indexes);
+        row_sums = graph_.sum_rows<ChildIndex>(chunk, coefficients_, states_.child_indexes);
       partition_.add_keys(chunk, row_sums,
                           values.empty() ? values : values.subspan(chunk.first_index, chunk.state_count),
                           keys);

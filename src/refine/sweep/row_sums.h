@@ -9,9 +9,10 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Computes a linear function of the targets of rows. It takes prefix sums over the patches, so that no
 /// branch depends on the number of patches of a row.
-template <typename Sum>
 class RowSummer {
  public:
+  using Sum = std::uint64_t;  ///< Wraps around.
+
   /// Returns the sums of the rows of the chunk so far. Requires the parts of a chunk in ascending order.
   template <typename Value>
   std::span<const Sum> sum_part(const DeltaRows& rows, std::span<const Sum> coefficients,

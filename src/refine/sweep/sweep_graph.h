@@ -34,15 +34,13 @@ class SweepGraph {
   const Ghosts& get_ghosts() const { return ghosts_; }
   Slot get_slot_count() const { return ghosts_.get_slot_count(); }
 
-  /// Returns the sums of `coefficients[symbol] * values[target]` over all symbols. `Sum` is std::uint64_t or
-  /// Uint128, and wraps around.
-  template <typename Sum, std::unsigned_integral Value>
-  std::span<const Sum> sum_rows(const Chunk& chunk, std::span<const Sum> coefficients,
-                                std::span<const Value> values) const {
-    std::span<const Sum> sums;
-    for_each_part(chunk, [&](const DeltaRows& rows) {
-      sums = std::get<RowSummer<Sum>>(summers_).sum_part(rows, coefficients, values.data());
-    });
+  /// Returns the sums of `coefficients[symbol] * values[target]` over all symbols. They wrap around.
+  template <std::unsigned_integral Value>
+  std::span<const std::uint64_t> sum_rows(const Chunk& chunk, std::span<const std::uint64_t> coefficients,
+                                          std::span<const Value> values) const {
+    std::span<const std::uint64_t> sums;
+    for_each_part(chunk,
+                  [&](const DeltaRows& rows) { sums = summer_.sum_part(rows, coefficients, values.data()); });
     return sums;
   }
 
@@ -150,7 +148,7 @@ class SweepGraph {
 
   // The memory that the operations reuse.
   mutable Bytes part_bytes_;
-  mutable std::tuple<RowSummer<std::uint64_t>, RowSummer<Uint128>> summers_;
+  mutable RowSummer summer_;
   mutable Buffer<bool> is_target_selected_;
   mutable Buffer<bool> is_removal_selected_;
   mutable RowTargets row_targets_;

@@ -54,7 +54,10 @@ bool SectionCodec::separate_values(std::span<const SweepKey> keys, std::span<con
   const bool is_heavy = keys[0].is_heavy();
   const std::size_t size = get_fingerprint_size(is_heavy);
   if (values.empty() || dictionary_.get_size() * size <= keys.size() * kValueBytes) return false;
-  if (unseparated_section_count_ != 0) return --unseparated_section_count_, false;
+  if (unseparated_section_count_ != 0) {
+    --unseparated_section_count_;
+    return false;
+  }
   values_.resize(keys.size());
   std::ranges::transform(keys, values_.begin(), [&](const SweepKey& key) {
     return values[shard_.placement.locate_state(key.first_state).index];

@@ -21,6 +21,9 @@ class SectionCodec {
         hash_(hash),
         light_fingerprint_size_(get_light_fingerprint_size(shard.shape.state_count)) {}
 
+  /// Whether the sections of `peer` are only copied.
+  bool is_local(Rank peer) const { return shard_.profile.shares_memory || peer == shard_.rank; }
+
   /// Requires 1 to kMaxSectionKeyCount `keys`, which are all heavy or all light. `values` is empty, or
   /// has the value in the fingerprint of each local state.
   void append_keys(Bytes& message, Rank peer, std::span<const SweepKey> keys,
@@ -73,7 +76,6 @@ class SectionCodec {
     std::uint32_t radius;
   };
 
-  bool is_local(Rank peer) const { return shard_.profile.shares_memory || peer == shard_.rank; }
   unsigned get_fingerprint_size(bool is_heavy) const { return is_heavy ? 8 : light_fingerprint_size_; }
   bool separate_values(std::span<const SweepKey> keys, std::span<const ClosureValue> values);
   static void append_words(Bytes& message, ByteSpan records, std::size_t word_count);

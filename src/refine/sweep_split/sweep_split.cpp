@@ -1,5 +1,7 @@
 #include "refine/sweep_split/sweep_split.h"
 
+#include <numeric>
+
 #include "refine/sweep_split/block_numbers.h"
 #include "shard/gather.h"
 
@@ -195,7 +197,13 @@ class SweepSplit {
     std::size_t key = 0;
     Buffer<SweepAssignment> section;
     for (Rank source = 0; source < shard_.rank_count; ++source) {
-      for (const std::uint32_t key_count : batch.section_sizes[source]) {
+      const Buffer<std::uint32_t>& sizes = batch.section_sizes[source];
+      if (codec_.is_local(source)) {
+        messages[source].reserve(messages[source].size() + 1 +
+                                 std::reduce(sizes.begin(), sizes.end(), std::size_t{0}) *
+                                     sizeof(SweepAssignment));
+      }
+      for (const std::uint32_t key_count : sizes) {
         section.resize(key_count);
         for (SweepAssignment& assignment : section) {
           prefetch_to_l2(
