@@ -7,6 +7,8 @@ sweeps. Those rounds still need keys, a split, dense numbers and a log, and deep
 All figures are from `traffic-benchmark` on a loaded machine, for 9 million states unless noted. Trust the counts more than the times.
 
 ## One split, not two
+This decision was reversed: [sweep-split.md](sweep-split.md).
+
 | option | verdict |
 | --- | --- |
 | a new split for sweeps: slices that are answered at once, with relative numbers | Rejected on paper. A huge block still needs all its slices before its retained subblock is known, and in the first rounds most keys are such. |

@@ -47,7 +47,7 @@ class ChangeDecoder {
   void for_each_value(auto visit) {
     const std::uint32_t* values = dense_values_.data();
     for (const std::uint32_t first : dense_positions_) {
-      for (std::size_t position = first; position < first + kPlaneBlockSize; ++position)
+      for (std::uint32_t position = first; position < first + kPlaneBlockSize; ++position)
         visit(position, *values++);
     }
     SparseDecoder(sparse_bytes_, size_).for_each_value(visit);

@@ -53,6 +53,8 @@ class SectionCodec {
   }
 
  private:
+  static constexpr std::size_t kWordSize = sizeof(std::uint32_t);
+
   struct CodedKey {
     PackedId block;
     PackedId first_state;
@@ -82,12 +84,12 @@ class SectionCodec {
 
   template <typename Record>
   static void append_columns(Bytes& message, std::span<const Record> records) {
-    append_words(message, std::as_bytes(records), sizeof(Record) / sizeof(std::uint32_t));
+    append_words(message, std::as_bytes(records), sizeof(Record) / kWordSize);
   }
 
   template <typename Record>
   static void read_columns(ByteReader& reader, std::span<Record> records) {
-    constexpr std::size_t kWordCount = sizeof(Record) / sizeof(std::uint32_t);
+    constexpr std::size_t kWordCount = sizeof(Record) / kWordSize;
     if (records.empty()) return;
     decode_plane_blocks(reader, kWordCount,
                         {reinterpret_cast<std::uint32_t*>(records.data()), records.size() * kWordCount});
