@@ -3,7 +3,7 @@
 ## Problem
 
 A distributed compiler has IDs such as `worker << 40 | index`, sets of rule IDs and omitted dead transitions, and keeps a transition at
-its target's owner. dfamin took none of that. This entry covers one machine; a cluster still refuses shard files.
+its target's owner. dfamin took none of that. This entry covers one machine; shard-grouping.md covers a cluster.
 
 ## Grouping
 

@@ -20,7 +20,7 @@ constexpr double kTableBytesPerCell = 8;
 constexpr double kTableBytesPerEntry = 80;
 
 /// Returns the number of rows in a table. A piece is decoded for each table that it overlaps, so the tables
-/// of shuffled records grow as far as the memory allows.
+/// of shuffled records, like those of scattered rows, grow as far as the memory allows.
 std::uint64_t choose_table_size(const Context& context, const StateNumbering& numbering,
                                 std::span<const StoredPiece> pieces) {
   const auto row_count = static_cast<double>(std::max<std::size_t>(numbering.get_ids().size(), 1));
@@ -39,9 +39,9 @@ std::uint64_t choose_table_size(const Context& context, const StateNumbering& nu
       context.shape.symbol_count * kTableBytesPerCell +
       std::min<double>(entry_count / row_count, context.shape.symbol_count) * kTableBytesPerEntry;
   const auto count_rows = [&](std::uint64_t bytes) { return static_cast<double>(bytes) / row_bytes; };
-  const double preferred_size = count_rows(entry_count > kMaxOrderedEntriesPerRow * row_count
-                                               ? context.batch_bytes
-                                               : std::min(context.batch_bytes, kPreferredTableBytes));
+  const double preferred_size = entry_count > kMaxOrderedEntriesPerRow * row_count
+                                    ? row_count
+                                    : count_rows(std::min(context.batch_bytes, kPreferredTableBytes));
   const double max_size = std::min(count_rows(std::max(context.batch_bytes, context.memory.budget_bytes / 2)),
                                    double{UINT32_MAX - 1} / context.shape.symbol_count);
   const double size = std::min(std::max(preferred_size, 2 * spanned_row_sum / record_count), max_size);

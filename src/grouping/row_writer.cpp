@@ -44,7 +44,8 @@ void RowWriter::add_dead_state() {
 void RowWriter::add_part(Part part, const std::function<void(const Piece&)>& visit) {
   part.shape = statistics_.shape;
   ReadOptions options;
-  options.sort_memory_bytes = std::min<std::uint64_t>(options.sort_memory_bytes, context_.batch_bytes);
+  options.sort_memory_bytes = std::min<std::uint64_t>(
+      options.sort_memory_bytes, std::max(context_.batch_bytes, context_.memory.budget_bytes / 4));
   get_row_operations(part.shape).read_input_segments(part, options, [&](InputSegment segment) {
     const SegmentSummary& summary = segment.summary;
     checksum_ += summary.checksum;

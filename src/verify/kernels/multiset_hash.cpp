@@ -1,8 +1,6 @@
 #include "verify/kernels/multiset_hash.h"
 
-#include <unistd.h>
-
-#include <system_error>
+#include "base/random_bytes.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
@@ -39,13 +37,7 @@ MultisetHash MultisetHash::operator+(const MultisetHash& other) const {
 }
 
 MultisetKey draw_multiset_key(std::uint32_t symbol_count) {
-  constexpr std::size_t kMaxEntropyBytes = 256;
-  MultisetKey key(MultisetHasher::get_key_size(symbol_count));
-  for (std::size_t offset = 0; offset < key.size(); offset += kMaxEntropyBytes) {
-    if (getentropy(&key[offset], std::min(kMaxEntropyBytes, key.size() - offset)) != 0)
-      throw std::system_error(errno, std::generic_category(), "getentropy");
-  }
-  return key;
+  return draw_random_bytes(MultisetHasher::get_key_size(symbol_count));
 }
 
 std::size_t MultisetHasher::get_key_size(std::uint32_t symbol_count) {
