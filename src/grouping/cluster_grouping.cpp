@@ -102,10 +102,10 @@ GroupedInput group_records(const Context& context, const Dataset& segments) {
   const IdRanges ranges(context, remote_pieces);
   std::vector<StoredPiece> pieces = shuffle_records(context, ranges, remote_pieces);
   const StateNumbering numbering(context, ranges, pieces);
-  const auto matches =
-      std::ranges::partition(pieces, [](const StoredPiece& piece) { return piece.header.has_matches == 0; });
-  RowLabels labels = assign_labels(context, numbering, {matches.begin(), matches.end()});
-  pieces.erase(matches.begin(), matches.end());
+  const auto matches = std::partition(pieces.begin(), pieces.end(),
+                                      [](const StoredPiece& piece) { return piece.header.has_matches == 0; });
+  RowLabels labels = assign_labels(context, numbering, {matches, pieces.end()});
+  pieces.erase(matches, pieces.end());
 
   // Only the rows show whether there is a dead state. A wrong guess rarely changes their layout.
   const Shape guess{numbering.get_id_count() + (context.shape.allows_missing_transitions ? 1 : 0),
