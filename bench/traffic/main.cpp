@@ -143,14 +143,12 @@ struct Arguments {
   std::string scratch_directory;
   IdWidth min_id_width = IdWidth::k32;
   std::uint64_t worker_count = 0;  ///< 0 keeps the numbering.
-  bool sorts_within_ranks = false;
 };
 
 std::vector<Part> open_input(const Arguments& arguments) {
   std::vector<Part> parts = open_parts(arguments.paths);
   if (arguments.worker_count == 0) return parts;
   Automaton automaton = shard_states(load_parts(parts, {2}), arguments.worker_count);
-  if (arguments.sorts_within_ranks) automaton = sort_within_ranks(std::move(automaton), arguments.rank_count);
   return {{.shape = automaton.shape,
            .range = {0, automaton.shape.state_count},
            .rows = std::make_shared<DenseRows>(std::move(automaton.rows))}};
@@ -252,7 +250,6 @@ int run_command(int argc, char** argv) {
   app.add_option("--id-bits", arguments.min_id_width, "32 or 64")->check(CLI::IsMember({"32", "64"}));
   app.add_option("--workers", arguments.worker_count,
                  "First deals the states to this many workers by a hash");
-  app.add_flag("--sort-within-ranks", arguments.sorts_within_ranks, "Then sorts the states of each rank");
   const std::map<std::string, RenumberingMode> renumbering_modes{{"auto", RenumberingMode::kAutomatic},
                                                                  {"always", RenumberingMode::kAlways},
                                                                  {"never", RenumberingMode::kNever}};

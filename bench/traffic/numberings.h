@@ -1,11 +1,10 @@
 // Gives an automaton in memory the numberings of parallel compilers.
 #pragma once
 
-#include <numeric>
+#include <algorithm>
 
 #include "base/hash.h"
-#include "rows/row_order.h"
-#include "shard/placement.h"
+#include "rows/row_set.h"
 
 namespace dfamin {
 
@@ -30,28 +29,6 @@ inline Automaton shard_states(const Automaton& automaton, std::uint64_t worker_c
   Buffer<StateId> states = list_states(0, automaton.shape.state_count);
   std::ranges::stable_sort(states, {}, [=](StateId state) { return mix_bits(state) % worker_count; });
   return permute_states(automaton, states);
-}
-
-/// Each state stays on its rank. The engine then has the patches, ghosts and messages of a design that sorts
-/// the rows of each rank and keeps the user's numbers.
-inline Automaton sort_within_ranks(Automaton automaton, Rank rank_count) {
-  const Placement placement(automaton.shape, rank_count);
-  RowSet set;
-  set.states = list_states(0, automaton.shape.state_count);
-  set.rows = std::move(automaton.rows);
-  RowSet sample(automaton.shape.symbol_count);
-  for (std::size_t row = 0; row < set.get_row_count(); row += set.get_row_count() / 16384 + 1)
-    sample.append_row(set, row);
-  const RowOrder order = RowOrder::fit_sample(sample.rows);
-  std::vector<RowIndexes> owned(rank_count);
-  for (const StateId state : set.states) owned[placement.locate_state(state).rank].push_back(state);
-  Buffer<StateId> old_states(set.get_row_count());
-  for (const RowIndexes& states : owned) {
-    for (auto state = states.begin(); const StateId row : order.sort_rows(set, states))
-      old_states[*state++] = row;
-  }
-  automaton.rows = std::move(set.rows);
-  return permute_states(automaton, old_states);
 }
 
 }  // namespace dfamin
