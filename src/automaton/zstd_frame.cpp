@@ -7,12 +7,18 @@
 
 namespace dfamin {
 
-void compress_frame(ByteSpan content, int level, Bytes& output) {
+void compress_frame(ByteSpan content, int level, Bytes& output, MatchSearch search) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   if (!context) throw std::bad_alloc();
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  // 0 selects the default of the level.
+  constexpr int kLongMatchLength = 7;
+  constexpr int kSmallHashBits = 6;
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch,
+                         search == MatchSearch::kBrief ? kLongMatchLength : 0);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, search == MatchSearch::kBrief ? kSmallHashBits : 0);
   const std::size_t offset = output.size();
   output.resize(offset + ZSTD_compressBound(content.size()));
   const std::size_t size =

@@ -19,9 +19,9 @@ inline ByteSpan read_stream(ByteReader& reader) {
   return reader.read_bytes(reader.read_value<std::uint32_t>());
 }
 
-inline void compress_stream(ByteSpan bytes, ByteWriter& writer) {
+inline void compress_stream(ByteSpan bytes, ByteWriter& writer, MatchSearch search = MatchSearch::kFull) {
   Bytes frame;
-  compress_frame(bytes, /*level=*/1, frame);
+  compress_frame(bytes, /*level=*/1, frame, search);
   write_stream(frame, writer);
 }
 

@@ -101,7 +101,7 @@ void compress_scattered_targets(std::span<const std::uint32_t> targets, ByteWrit
   }
   std::memcpy(output, &pending, sizeof pending);
   writer.write_value(layout);
-  compress_stream(widths, writer);
+  compress_stream(widths, writer, MatchSearch::kBrief);
   write_stream({bits.data(), output + kPaddingSize}, writer);
 }
 
