@@ -78,6 +78,11 @@ std::uint64_t bound_copied_patch_count(const InputStatistics& input) {
   return std::min(static_cast<std::uint64_t>(bound), input.shape.state_count * input.shape.symbol_count);
 }
 
+bool expects_renumbering(const InputStatistics& input) {
+  return input.is_permuted || (input.extra_patch_count != 0 &&
+                               input.input_bytes >= kMinScatteredRowBytes * input.shape.state_count);
+}
+
 /// Returns the rows that the job is expected to minimize. Those of a scattered input lose as large a share of
 /// their patches among kSampleSpacing times as many rows as they gain among that many fewer.
 InputStatistics predict_internal_input(const InputStatistics& input) {
@@ -86,7 +91,7 @@ InputStatistics predict_internal_input(const InputStatistics& input) {
   constexpr std::uint64_t kMinPatchesPerState = 2;
   constexpr std::uint64_t kBytesPerPatch = 3;
   const StateNumber state_count = input.shape.state_count;
-  if (input.extra_patch_count == 0) return input;
+  if (!expects_renumbering(input) || input.extra_patch_count == 0) return input;
   const auto patch_count = static_cast<double>(input.patch_count);
   const double step_count =
       std::clamp(std::log(static_cast<double>(state_count) / kWindowRowCount) / std::log(kSampleSpacing), 0.0,
@@ -115,7 +120,7 @@ ResourceEstimate estimate_for_sweeps(const InputStatistics& input, const InputSt
       .extra_in_memory_bytes = memory.in_memory_bytes,
       .extra_scratch_bytes = estimate_index_scratch(internal),
       .extra_memory_bytes = memory.index_round_bytes};
-  if (input.is_permuted || input.extra_patch_count != 0) {
+  if (expects_renumbering(input)) {
     estimate.storage_bytes += 2 * internal.input_bytes + kRenumberingIdsPerState * id_bytes * state_count;
     // The shuffled rows, and the sorted ones without compression.
     estimate.scratch_bytes =

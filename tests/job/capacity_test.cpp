@@ -164,12 +164,14 @@ TEST(AdmissionTest, ExpectsAScatteredInputToLosePatchesOnlyIfASampleGainsSome) {
   }
 }
 
-TEST(AdmissionTest, SetsNoDiskAsideForAnOutageThatLeavesTooLittleMemory) {
-  const auto get_node_bytes = [](std::uint64_t memory_bytes) {
-    return get_required_disk({memory_bytes, kGibibyte}, make_view(10)).get_bytes_per_node(10, 10);
+TEST(AdmissionTest, SetsDiskAsideForATenthOfTheNodesIfTheMemoryCoversOnlySweepRounds) {
+  const auto get_node_bytes = [](std::uint64_t extra_memory_bytes) {
+    const ResourceEstimate estimate{
+        .memory_bytes = kGibibyte, .storage_bytes = kGibibyte, .extra_memory_bytes = extra_memory_bytes};
+    return get_required_disk(estimate, make_view(10)).get_bytes_per_node(10, 10);
   };
-  EXPECT_EQ(get_node_bytes(kGibibyte), get_fragment_bytes_per_node(kGibibyte, 10, 6));
-  EXPECT_EQ(get_node_bytes(60 * kGibibyte), get_fragment_bytes_per_node(kGibibyte, 10, 9));
+  EXPECT_EQ(get_node_bytes(0), get_fragment_bytes_per_node(kGibibyte, 10, 6));
+  EXPECT_EQ(get_node_bytes(2 * kGibibyte), get_fragment_bytes_per_node(kGibibyte, 10, 9));
 }
 
 TEST(AdmissionTest, ChargesIndexRoundsToAMediumInputThatMayBeScattered) {

@@ -99,14 +99,16 @@ std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const Nod
 
 DiskDemand get_required_disk(const ResourceEstimate& estimate, const ClusterView& view) {
   const std::vector<NodeId> node_ids = list_member_ids(view);
-  const std::uint64_t usable_bytes = get_usable_memory(view, node_ids);
   const std::uint64_t admissible_bytes = get_admissible_memory(view, node_ids);
   const std::uint64_t surviving_bytes =
-      std::min(admissible_bytes, usable_bytes * count_surviving_nodes(node_ids.size()) / node_ids.size());
+      std::min(admissible_bytes,
+               get_usable_memory(view, node_ids) * count_surviving_nodes(node_ids.size()) / node_ids.size());
   DiskDemand demand{.stored_bytes = estimate.storage_bytes,
                     .scratch_bytes = surviving_bytes < estimate.in_memory_bytes ? estimate.scratch_bytes : 0};
-  if (estimate.memory_bytes <= admissible_bytes)
-    demand.min_node_count = estimate.memory_bytes * node_ids.size() / (usable_bytes + 1) + 1;
+  // While almost half of the nodes are down, each other one stores up to a whole copy of each new segment.
+  // That is several times the real use of a large job, so its disks get the same slack as its memory.
+  if (estimate.extra_memory_bytes > estimate.memory_bytes)
+    demand.min_node_count = node_ids.size() - std::max<std::size_t>(node_ids.size() / kSlackDivisor, 1);
   if (estimate.extra_memory_bytes <= admissible_bytes) {
     demand.extra_stored_bytes = estimate.extra_storage_bytes;
     demand.max_scratch_bytes =

@@ -22,10 +22,10 @@ struct DiskDemand {
   std::uint64_t extra_stored_bytes = 0;
   /// The scratch files of such a job, if they exceed `scratch_bytes`.
   std::uint64_t max_scratch_bytes = 0;
-  /// Fewer nodes lack the memory for the job, so it writes nothing during a larger outage.
+  /// No space is set aside for an outage that leaves fewer nodes.
   std::size_t min_node_count = 1;
 
-  /// Assumes the largest outage during which the job runs, unless `usable_count` is lower still.
+  /// Assumes the largest tolerated outage within `min_node_count`, unless `usable_count` is lower still.
   std::uint64_t get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const;
 
   /// `free_bytes` has an element for each healthy node. Writes bypass a minority of full disks, which then
