@@ -34,7 +34,7 @@ struct TargetLayout {
 
 /// Without a branch for 0.
 unsigned get_distance_width(std::uint32_t distance) {
-  return std::bit_width(std::uint64_t{distance} << 1 | 1) - 1;
+  return get_bit_width(std::uint64_t{distance} << 1 | 1) - 1;
 }
 unsigned count_stored_bits(unsigned width) { return width - static_cast<unsigned>(width != 0); }
 

@@ -201,6 +201,26 @@ TEST_F(GoldenTest, PieceOfRows) {
   }
 }
 
+TEST_F(GoldenTest, PieceOfScatteredTargets) {
+  DenseRows expected{/*symbol_count=*/2};
+  for (StateId row = 0; row < 100; ++row) {
+    expected.labels.push_back(0);
+    expected.targets.append(std::array{row * 7 % 20 * 5'000'000 + row, row * 2'654'435'761U % 100'000'000});
+  }
+  PackedRows packed;
+  pack_rows(expected, packed);
+  ByteWriter writer;
+  encode_rows(packed, /*compress=*/true, writer, /*has_scattered_targets=*/true);
+  const Bytes encoded = writer.take_bytes();
+  read_current_file("scattered-piece", std::to_integer<std::uint32_t>(encoded[0]), encoded);
+  for (const Bytes& golden : read_all_versions("scattered-piece")) {
+    DenseRows actual;
+    decode_rows(golden, expected.symbol_count, packed);
+    unpack_rows(packed, actual);
+    EXPECT_TRUE(actual == expected);
+  }
+}
+
 TEST_F(GoldenTest, SegmentOfPermutedRows) {
   RowSet expected(/*symbol_count=*/3);
   expected.append_rows(std::array<StateId, 3>{9, 2, 5}, {3, {0, 7, 0}, {1, 8, 1, 1, 8, 4, 6, 6, 6}});
