@@ -19,8 +19,10 @@ namespace {
 namespace fs = std::filesystem;
 
 using Magic = std::array<char, 8>;
-constexpr Magic kTableMagic = {'D', 'F', 'A', 'T', 'A', 'B', 'L', 'E'};
-constexpr Magic kEdgeListMagic = {'D', 'F', 'A', 'E', 'D', 'G', 'E', 'S'};
+/// By PartLayout.
+constexpr std::array<Magic, 3> kMagics = {{{'D', 'F', 'A', 'T', 'A', 'B', 'L', 'E'},
+                                           {'D', 'F', 'A', 'E', 'D', 'G', 'E', 'S'},
+                                           {'D', 'F', 'A', 'S', 'M', 'A', 'L', 'L'}}};
 constexpr std::uint32_t kId32Version = 1;
 constexpr std::uint32_t kId64Version = 2;
 
@@ -41,7 +43,7 @@ IdWidth get_version_width(const Header& header) {
 }
 
 Header make_header(const Part& part) {
-  return {.magic = part.format.layout == PartLayout::kTable ? kTableMagic : kEdgeListMagic,
+  return {.magic = kMagics.at(static_cast<std::size_t>(part.format.layout)),
           .version = get_id_width(part.shape.state_count, part.format.id_width) == IdWidth::k32
                          ? kId32Version
                          : kId64Version,
@@ -60,9 +62,9 @@ void validate_header(const std::string& path, const Header& header) {
           fmt::format("{}: {} is {}, expected {} to {}", path, field, value, minimum, maximum));
     }
   };
-  if (header.magic != kTableMagic && header.magic != kEdgeListMagic) {
+  if (std::ranges::count(kMagics, header.magic) == 0) {
     throw InvalidInputError(
-        fmt::format("{}: not a part file, expected the magic DFATABLE or DFAEDGES", path));
+        fmt::format("{}: not a part file, expected the magic DFATABLE, DFAEDGES or DFASMALL", path));
   }
   require_range("version", header.version, kId32Version, kId64Version);
   require_range("symbol_count", header.symbol_count, 1, kMaxSymbolCount);
@@ -86,14 +88,14 @@ Part open_part(const InputFile& file) {
   Bytes scratch;
   const Header header = slice.read_elements<Header>(0, 1, scratch)[0];
   validate_header(path, header);
+  const auto layout = static_cast<PartLayout>(std::ranges::find(kMagics, header.magic) - kMagics.begin());
   Part part{path,
             {header.state_count, header.symbol_count, header.start_state},
             {header.first_state, header.row_count},
-            {header.magic == kTableMagic ? PartLayout::kTable : PartLayout::kEdgeList, stream.is_compressed(),
-             get_version_width(header)}};
+            {layout, stream.is_compressed(), get_version_width(header)}};
   part.version = file.version;
-  if (stream.is_seekable()) {
-    const auto validate_size = header.magic == kTableMagic ? validate_table_size : validate_edge_list_size;
+  if (stream.is_seekable() && layout != PartLayout::kCompact) {
+    const auto validate_size = layout == PartLayout::kTable ? validate_table_size : validate_edge_list_size;
     validate_size(part, stream.skip_bytes(UINT64_MAX), /*is_truncated=*/false);
   }
   return part;
@@ -121,6 +123,7 @@ std::optional<PartFormat> find_part_format(const fs::path& path) {
   const auto [format, compression] = parse_file_extension(path);
   if (format == ".dfa") return PartFormat{PartLayout::kTable, !compression.empty()};
   if (format == ".edges") return PartFormat{PartLayout::kEdgeList, !compression.empty()};
+  if (format == ".dfz") return PartFormat{PartLayout::kCompact, !compression.empty()};
   return std::nullopt;
 }
 
@@ -196,6 +199,6 @@ void validate_coverage(std::span<const Part> parts) {
   require_no_gap(sorted.empty() ? parts[0] : sorted.back(), state, parts[0].shape.state_count);
 }
 
-void allow_streamed_table() { StandardInput::allow_stream({kTableMagic.data(), kTableMagic.size()}); }
+void allow_streamed_table() { StandardInput::allow_stream({kMagics[0].data(), kMagics[0].size()}); }
 
 }  // namespace dfamin

@@ -17,7 +17,7 @@ namespace dfamin {
 
 inline constexpr std::size_t kPartHeaderSize = 64;
 
-enum class PartLayout : std::uint8_t { kTable, kEdgeList };
+enum class PartLayout : std::uint8_t { kTable, kEdgeList, kCompact };
 
 struct PartFormat {
   PartLayout layout = PartLayout::kTable;
@@ -50,8 +50,12 @@ struct ReadOptions {
   std::function<void(StateNumber, std::span<const Label>)> check_labels;
 };
 
-/// Returns the format that the extension of `path` stands for: .dfa, .edges, .dfa.zst or .edges.zst.
+/// Returns the format that the extension of `path` stands for: .dfa, .edges, .dfa.zst, .edges.zst or .dfz.
 std::optional<PartFormat> find_part_format(const std::filesystem::path& path);
+
+inline bool has_compact_extension(const std::filesystem::path& path) {
+  return find_part_format(path).value_or(PartFormat()).layout == PartLayout::kCompact;
+}
 
 /// Part `index` of `count`.
 struct PartSelector {

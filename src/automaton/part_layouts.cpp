@@ -26,7 +26,7 @@ unsigned limit_thread_count(const Part& part, unsigned thread_count) {
                                                     part.shape.symbol_count / kMinTransitionsPerThread);
   if (useful_count <= 2) return useful_count;
   // A thread has two chunks in the layout of the file in its queue, and works on two tables.
-  const std::size_t file_row_size = part.format.layout == PartLayout::kTable
+  const std::size_t file_row_size = part.format.layout != PartLayout::kEdgeList
                                         ? get_row_size(part)
                                         : get_edge_record_size(part) * part.shape.symbol_count;
   const std::uint64_t thread_bytes = 2 * (file_row_size + get_row_size(part)) << get_chunk_bits(part.shape);

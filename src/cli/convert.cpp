@@ -3,6 +3,7 @@
 
 #include "automaton/digest.h"
 #include "cli/local_commands.h"
+#include "cli/table_options.h"
 #include "interchange/automaton_writer.h"
 #include "interchange/companion_tables.h"
 #include "interchange/output_path.h"
@@ -13,6 +14,7 @@ namespace {
 
 struct ConvertOptions : InputOptions {
   OutputPaths paths;
+  TablePaths tables;
 };
 
 void run_convert(const ConvertOptions& options) {
@@ -22,7 +24,7 @@ void run_convert(const ConvertOptions& options) {
   TextOptions text = make_output_options(input, options.text);
   text.must_keep_states = true;
   validate_output_paths(options.paths, text, input.files);
-  DerivedFiles derived_files{.label_table = prepare_label_table(input, options.paths)};
+  DerivedFiles derived_files = prepare_output_tables(input, options.tables, options.paths, text);
   AutomatonWriter writer(options.paths.output, shape, {0, shape.state_count}, options.thread_count, text);
   std::uint64_t digest = digest_shape(shape);
   for (const Part& part : input.parts) {
@@ -45,7 +47,7 @@ void add_convert_command(CLI::App& app) {
       ->add_option("-o,--output", options->paths.output,
                    "Output file, whose extension selects the format, or - for standard output")
       ->required();
-  add_label_table_output(*command, options->paths);
+  add_table_conversion_options(*command, options->tables, options->paths);
   command->callback([options] { run_convert(*options); });
 }
 

@@ -1,23 +1,21 @@
 #include "cli/local_commands.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
 #include "automaton/digest.h"
 #include "cli/shared_options.h"
-#include "interchange/rule_tables.h"
 #include "rows/stored_automaton.h"
 
 namespace dfamin {
 
 void add_local_options(CLI::App& command, LocalOptions& options, const std::string& input_option) {
   command
-      .add_option(
-          input_option, options.inputs,
-          "Parts, shard files or text (.att, .csv, .tsv), directories of them, or - for standard input")
+      .add_option(input_option, options.inputs,
+                  "Parts, .dfz or shard files, or text (.att, .csv, .tsv), directories of them, or - for "
+                  "standard input")
       ->required();
   add_thread_option(command, options.thread_count);
   command.add_flag("--json", options.is_json, "Print the report as JSON");
@@ -39,28 +37,6 @@ Automaton32 take_automaton(Input& input, unsigned thread_count) {
   const std::vector<Part> parts = std::exchange(input.parts, {});
   if (parts[0].rows) return {parts[0].shape, std::move(*parts[0].rows)};
   return load_parts(parts, {thread_count});
-}
-
-void add_label_table_output(CLI::App& command, OutputPaths& paths) {
-  command
-      .add_option("--output-label-table", paths.label_table,
-                  "For shard files: CSV for the rule IDs of each label")
-      ->type_name("FILE");
-}
-
-std::unique_ptr<AtomicFile> prepare_label_table(const Input& input, const OutputPaths& paths) {
-  if (!paths.label_table.empty()) {
-    if (input.shards) return write_label_table(paths.label_table, input.shards->label_table);
-    throw InvalidInputError(fmt::format(
-        "{}: input has no rule IDs for --output-label-table, expected shard files", input.files[0]));
-  }
-  if (input.shards && !input.shards->label_table.get_labels().empty()) {
-    spdlog::warn(
-        "{}: the output has labels instead of the rule IDs of the shard files; to keep those, add "
-        "--output-label-table FILE",
-        paths.output);
-  }
-  return nullptr;
 }
 
 TextOptions make_output_options(const Input& input, TextOptions options) {

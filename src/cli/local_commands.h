@@ -35,13 +35,6 @@ Input open_automaton(const std::vector<std::string>& inputs, const TextOptions& 
 /// Returns all rows of `input`, which comes from open_automaton, and removes its parts.
 Automaton32 take_automaton(Input& input, unsigned thread_count);
 
-/// Adds `--output-label-table`.
-void add_label_table_output(CLI::App& command, OutputPaths& paths);
-
-/// Returns the file for `paths.label_table`, or null if there is none. Throws InvalidInputError if `input`
-/// has no rule IDs for it, and warns if it has some that no file keeps.
-std::unique_ptr<AtomicFile> prepare_label_table(const Input& input, const OutputPaths& paths);
-
 /// Returns the options for an output that has the symbols of `input`.
 TextOptions make_output_options(const Input& input, TextOptions options);
 

@@ -12,19 +12,14 @@
 #include "cli/local_commands.h"
 #include "cli/shared_options.h"
 #include "cli/standard_streams.h"
-#include "interchange/rule_tables.h"
+#include "cli/table_options.h"
+#include "matching/mapped_matcher.h"
 #include "matching/payload_scan.h"
 #include "matching/rule_diff.h"
 #include "matching/table_matcher.h"
 
 namespace dfamin {
 namespace {
-
-/// An empty path stands for none.
-struct TablePaths {
-  std::string label_table;
-  std::string byte_classes;
-};
 
 struct MatcherOptions {
   TextOptions text;
@@ -51,16 +46,8 @@ struct DiffOptions : MatcherOptions {
   std::uint64_t memory_mib = 0;
 };
 
-void add_table_options(CLI::App& command, const std::string& prefix, const std::string& owner,
-                       TablePaths& paths) {
-  command.add_option(prefix + "label-table", paths.label_table, "CSV of label,rule_id for " + owner)
-      ->type_name("FILE");
-  command.add_option(prefix + "byte-classes", paths.byte_classes, "CSV of byte,symbol for " + owner)
-      ->type_name("FILE");
-}
-
 void add_matcher_options(CLI::App& command, const std::string& owner, MatcherOptions& options) {
-  add_table_options(command, "--", owner, options.tables);
+  add_table_options(command, options.tables, "for " + owner);
   command.add_flag("--labels-are-rule-ids", options.are_labels_rule_ids,
                    "Without a label table, take each nonzero label as a rule ID");
   add_text_options(command, options.text);
@@ -76,37 +63,33 @@ void require_one_standard_input(const std::vector<std::string>& paths) {
 /// Throws unless `table_path` is empty or one of the automata needs it.
 void require_used_table(const std::string& table_path, bool is_used) {
   if (table_path.empty() || is_used) return;
-  throw InvalidInputError(fmt::format(
-      "{}: label table is not used: shard files have their own rules, and an automaton takes one table",
-      table_path));
-}
-
-std::optional<LabelTable> load_label_table(const Input& input, const std::string& table_path,
-                                           const MatcherOptions& options) {
-  if (input.shards) return input.shards->label_table;
-  if (!table_path.empty()) return read_label_table(table_path);
-  if (options.are_labels_rule_ids) return std::nullopt;
   throw InvalidInputError(
-      fmt::format("{}: automaton has labels but no rule IDs; add --label-table FILE or --labels-are-rule-ids",
-                  input.files[0]));
+      fmt::format("{}: label table is not used: an input of shard or .dfz files has its own rules, and an "
+                  "automaton takes one table",
+                  table_path));
 }
 
-ByteClasses load_byte_classes(const Input& input, const std::string& path) {
-  const std::uint32_t symbol_count = input.parts[0].shape.symbol_count;
-  if (!path.empty()) return read_byte_classes(path, symbol_count);
-  if (input.is_att() || !input.symbol_names.empty()) {
+bool has_own_rules(const Input& input) {
+  return input.shards || (input.mapped && input.mapped->get_tables().label_table);
+}
+
+std::unique_ptr<Matcher> load_matcher(Input input, const TablePaths& paths, const MatcherOptions& options) {
+  auto [label_table, byte_classes] = read_input_tables(input, paths);
+  if (!label_table && !options.are_labels_rule_ids) {
+    throw InvalidInputError(fmt::format(
+        "{}: automaton has labels but no rule IDs; add --label-table FILE or --labels-are-rule-ids",
+        input.files[0]));
+  }
+  if (!byte_classes && (input.is_att() || !input.symbol_names.empty())) {
     throw InvalidInputError(fmt::format(
         "{}: symbols of AT&T text or with names are not numbered by byte; add --byte-classes FILE",
         input.files[0]));
   }
-  return make_identity_classes(symbol_count);
-}
-
-std::unique_ptr<Matcher> load_matcher(Input input, const TablePaths& tables, const MatcherOptions& options) {
-  std::optional label_table = load_label_table(input, tables.label_table, options);
-  const ByteClasses classes = load_byte_classes(input, tables.byte_classes);
+  const ByteClasses classes = byte_classes.value_or(make_identity_classes(input.get_symbol_count()));
+  if (input.mapped)
+    return make_mapped_matcher(input.mapped, std::move(label_table), paths.label_table, classes);
   return make_table_matcher(take_automaton(input, options.thread_count), std::move(label_table),
-                            tables.label_table, classes);
+                            paths.label_table, classes);
 }
 
 void run_payloads(const RunOptions& options) {
@@ -114,7 +97,7 @@ void run_payloads(const RunOptions& options) {
   paths.insert(paths.end(), {options.automaton, options.tables.label_table, options.tables.byte_classes});
   require_one_standard_input(paths);
   Input input = open_automaton({options.automaton}, options.text, options.thread_count);
-  require_used_table(options.tables.label_table, !input.shards);
+  require_used_table(options.tables.label_table, !has_own_rules(input));
   const std::unique_ptr matcher = load_matcher(std::move(input), options.tables, options);
 
   std::vector<std::vector<RuleId>> results;
@@ -162,14 +145,15 @@ void run_diff(const DiffOptions& options) {
   const auto load_side = [&](const DiffSide& side) {
     Input input = open_automaton({side.automaton}, options.text, options.thread_count);
     TablePaths tables = side.tables;
-    require_used_table(tables.label_table, !input.shards);
+    require_used_table(tables.label_table, !has_own_rules(input));
     if (tables.byte_classes.empty()) tables.byte_classes = options.tables.byte_classes;
-    if (tables.label_table.empty() && !input.shards) {
+    if (tables.label_table.empty() && !has_own_rules(input)) {
       tables.label_table = options.tables.label_table;
       uses_common_table = true;
     }
     const Shape& shape = input.parts[0].shape;
-    table_bytes += shape.state_count * get_table_row_size(shape.symbol_count, IdWidth::k32);
+    if (!input.mapped)
+      table_bytes += shape.state_count * get_table_row_size(shape.symbol_count, IdWidth::k32);
     // Each table alone is checked when it is allocated.
     if (table_bytes > get_available_memory_bytes()) {
       throw OutOfMemoryError(
@@ -212,8 +196,8 @@ void add_diff_command(CLI::App& app) {
   command->add_option("OLD", options->old_side.automaton, "File or directory of one automaton")->required();
   command->add_option("NEW", options->new_side.automaton, "File or directory of one automaton")->required();
   add_matcher_options(*command, "both automata", *options);
-  add_table_options(*command, "--old-", "OLD", options->old_side.tables);
-  add_table_options(*command, "--new-", "NEW", options->new_side.tables);
+  add_table_options(*command, options->old_side.tables, "for OLD", "--old-");
+  add_table_options(*command, options->new_side.tables, "for NEW", "--new-");
   command
       ->add_option("--memory-mib", options->memory_mib,
                    "Memory for pairs of states (default: 3/4 of what the automata leave)")

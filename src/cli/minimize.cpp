@@ -13,6 +13,7 @@
 #include "cli/local_commands.h"
 #include "cli/result_writer.h"
 #include "cli/shared_options.h"
+#include "cli/table_options.h"
 #include "engine/local_engine.h"
 #include "interchange/att.h"
 #include "interchange/companion_tables.h"
@@ -24,6 +25,7 @@ namespace {
 
 struct MinimizeOptions : InputOptions {
   OutputPaths paths;
+  TablePaths tables;
   RefineOptions refine;
   IdWidth min_id_width = IdWidth::k32;
 };
@@ -93,10 +95,10 @@ void run_minimize(const MinimizeOptions& options) {
   repair_companions(options.paths.output);  // It may be the input.
   Input input = open_automaton(options.inputs, options.text, options.thread_count);
   require_engine_memory(input.parts[0]);
-  const TextOptions text = make_output_options(input, options.text);
+  TextOptions text = make_output_options(input, options.text);
   validate_output_paths(options.paths, text, input.files);
   validate_state_map(options.paths, text, input.parts[0].shape.start_state);
-  DerivedFiles derived_files{.label_table = prepare_label_table(input, options.paths)};
+  DerivedFiles derived_files = prepare_output_tables(input, options.tables, options.paths, text);
   const unsigned thread_count = choose_thread_count(input.parts[0].shape, options.thread_count);
   MemoryStore store;
   const StoredInput stored =
@@ -140,7 +142,7 @@ void add_minimize_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("minimize", "Minimize and verify an automaton in this process");
   add_input_options(*command, *options);
   add_output_options(*command, options->paths);
-  add_label_table_output(*command, options->paths);
+  add_table_conversion_options(*command, options->tables, options->paths);
   add_jumps_option(*command, options->refine.jump_mode);
   add_id_bits_option(*command, options->min_id_width);
   command->callback([options] { run_minimize(*options); });

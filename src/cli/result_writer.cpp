@@ -18,7 +18,7 @@ ResultWriter::ResultWriter(SegmentStore& store, OutputPaths paths, unsigned thre
       text_options_(std::move(text_options)),
       state_ids_(state_ids) {
   const std::optional<PartFormat> format = find_part_format(paths_.output);
-  if (thread_count > 1 && format && !format->is_compressed) {
+  if (thread_count > 1 && format && !format->is_compressed && format->layout != PartLayout::kCompact) {
     thread_count_ = std::min(thread_count, kMaxUncompressedThreadCount);
     reserved_file_ = std::make_unique<AtomicFile>(paths_.output);
     reserver_.emplace(*reserved_file_);

@@ -1,6 +1,7 @@
 #include "cli/table_options.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 
@@ -8,13 +9,7 @@
 
 namespace dfamin {
 
-void add_table_options(CLI::App& command, TablePaths& paths) {
-  command
-      .add_option("--label-table", paths.label_table, "CSV of label,rule_id, to store with a job of parts")
-      ->type_name("FILE");
-  command.add_option("--byte-classes", paths.byte_classes, "CSV of byte,symbol, to store with the job")
-      ->type_name("FILE");
-}
+namespace {
 
 RuleTables read_rule_tables(const TablePaths& paths, std::uint32_t symbol_count, bool has_shards) {
   if (has_shards && !paths.label_table.empty())
@@ -24,6 +19,82 @@ RuleTables read_rule_tables(const TablePaths& paths, std::uint32_t symbol_count,
   if (!paths.label_table.empty()) tables.label_table = read_label_table(paths.label_table);
   if (!paths.byte_classes.empty()) tables.byte_classes = read_byte_classes(paths.byte_classes, symbol_count);
   return tables;
+}
+
+}  // namespace
+
+void add_table_options(CLI::App& command, TablePaths& paths, const std::string& purpose,
+                       const std::string& prefix) {
+  command.add_option(prefix + "label-table", paths.label_table, "CSV of label,rule_id " + purpose)
+      ->type_name("FILE");
+  command.add_option(prefix + "byte-classes", paths.byte_classes, "CSV of byte,symbol " + purpose)
+      ->type_name("FILE");
+}
+
+void add_table_conversion_options(CLI::App& command, TablePaths& tables, OutputPaths& paths) {
+  add_table_options(command, tables, "to store in a .dfz output");
+  command
+      .add_option("--output-label-table", paths.label_table,
+                  "CSV to receive the rule IDs of shard or .dfz files")
+      ->type_name("FILE");
+  command
+      .add_option("--output-byte-classes", paths.byte_classes,
+                  "CSV to receive the byte classes of .dfz files")
+      ->type_name("FILE");
+}
+
+RuleTables read_input_tables(const Input& input, const TablePaths& paths) {
+  RuleTables tables =
+      read_rule_tables(paths, input.get_symbol_count(), input.shards || !input.shard_files.empty());
+  if (input.shards) tables.label_table = input.shards->label_table;
+  if (!input.mapped) return tables;
+  const auto& [label_table, byte_classes] = input.mapped->get_tables();
+  if (label_table && tables.label_table)
+    throw InvalidInputError(
+        fmt::format("{}: file has its own label table; omit {}", input.files[0], paths.label_table));
+  if (byte_classes && tables.byte_classes && byte_classes != tables.byte_classes)
+    throw InvalidInputError(
+        fmt::format("{}: file has its own byte classes; omit {}", input.files[0], paths.byte_classes));
+  if (label_table) tables.label_table = label_table;
+  if (byte_classes) tables.byte_classes = byte_classes;
+  return tables;
+}
+
+DerivedFiles prepare_output_tables(const Input& input, const TablePaths& tables, const OutputPaths& paths,
+                                   TextOptions& text) {
+  const bool is_compact = has_compact_extension(paths.output);
+  if (!is_compact && !tables.is_empty())
+    throw InvalidInputError(
+        fmt::format("{}: only a .dfz output stores --label-table and --byte-classes", paths.output));
+  RuleTables rules = read_input_tables(input, tables);
+  DerivedFiles files;
+  if (!paths.label_table.empty()) {
+    if (!rules.label_table) {
+      throw InvalidInputError(
+          fmt::format("{}: input has no rule IDs for --output-label-table, expected shard or .dfz files",
+                      input.files[0]));
+    }
+    files.label_table = write_label_table(paths.label_table, *rules.label_table);
+  } else if (!is_compact && rules.label_table && !rules.label_table->get_labels().empty()) {
+    spdlog::warn(
+        "{}: the output has labels instead of the rule IDs of the input; to keep those, name it .dfz or add "
+        "--output-label-table FILE",
+        paths.output);
+  }
+  if (!paths.byte_classes.empty()) {
+    if (!rules.byte_classes) {
+      throw InvalidInputError(
+          fmt::format("{}: input has no byte classes for --output-byte-classes", input.files[0]));
+    }
+    files.byte_classes = write_byte_classes(paths.byte_classes, *rules.byte_classes);
+  } else if (!is_compact && rules.byte_classes) {
+    spdlog::warn(
+        "{}: the output lacks the byte classes of the input; to keep those, name it .dfz or add "
+        "--output-byte-classes FILE",
+        paths.output);
+  }
+  if (is_compact) text.attachments.tables = std::move(rules);
+  return files;
 }
 
 void require_known_labels(const TablePaths& paths, const RuleTables& tables, StateNumber first_state,

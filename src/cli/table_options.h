@@ -1,10 +1,12 @@
-// The options --label-table and --byte-classes of upload and submit. Errors are InvalidInputError.
+// The options --label-table and --byte-classes. Errors are InvalidInputError.
 #pragma once
 
+#include "base/file_group.h"
 #include "cli/commands.h"
 #include "client/api_client.h"
 #include "client/job_tables.h"
-#include "interchange/text_format.h"
+#include "interchange/input.h"
+#include "interchange/output_path.h"
 
 namespace dfamin {
 
@@ -15,9 +17,20 @@ struct TablePaths {
   bool is_empty() const { return label_table.empty() && byte_classes.empty(); }
 };
 
-void add_table_options(CLI::App& command, TablePaths& paths);
+/// `purpose` ends the description of each option.
+void add_table_options(CLI::App& command, TablePaths& paths, const std::string& purpose,
+                       const std::string& prefix = "--");
 
-RuleTables read_rule_tables(const TablePaths& paths, std::uint32_t symbol_count, bool has_shards);
+/// Adds the input options for a .dfz output, and `--output-label-table` and `--output-byte-classes`.
+void add_table_conversion_options(CLI::App& command, TablePaths& tables, OutputPaths& paths);
+
+/// Returns the tables that are part of `input`, and those of `paths`.
+RuleTables read_input_tables(const Input& input, const TablePaths& paths);
+
+/// Attaches the tables to `text` for a .dfz output, and returns the files that `paths` has for them. Warns of
+/// a table that no file keeps.
+DerivedFiles prepare_output_tables(const Input& input, const TablePaths& tables, const OutputPaths& paths,
+                                   TextOptions& text);
 
 /// Requires that a label table of `tables` has each nonzero label of the states from `first_state` on.
 void require_known_labels(const TablePaths& paths, const RuleTables& tables, StateNumber first_state,

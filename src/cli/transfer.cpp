@@ -80,9 +80,8 @@ UploadSummary upload_input(ApiClient& client, ProgressDisplay& display, const Tr
   std::uint64_t record_count = 0;
   for (const ShardFile& shard : input.shard_files)
     record_count += shard.header.match_count + shard.header.transition_count;
-  const JobTables tables{
-      encode_job_symbols(input.symbol_names, options.text.dialect),
-      read_rule_tables(options.tables, input.get_symbol_count(), !input.shard_files.empty())};
+  const JobTables tables{encode_job_symbols(input.symbol_names, options.text.dialect),
+                         read_input_tables(input, options.tables)};
   const UploadOptions upload{
       options.thread_count,
       options.expected,
@@ -209,7 +208,9 @@ void run_download(const TransferOptions& options) {
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
   const JobResult result = find_job_result(client, options.job_name, options.expected);
-  const TextOptions text = apply_job_symbols(client, result, options.text);
+  TextOptions text = apply_job_symbols(client, result, options.text);
+  if (has_compact_extension(options.paths.output))
+    text.attachments = {fetch_rule_tables(client, result), result.digest};
   validate_state_map(options.paths, text, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
   const DownloadOptions download{
@@ -245,7 +246,7 @@ void add_upload_command(CLI::App& app) {
       .add_option("INPUT", options.inputs,
                   "Parts or shard files, directories of them, or text (.att, .csv, .tsv)")
       ->required();
-  add_table_options(command, options.tables);
+  add_table_options(command, options.tables, "to store with the job");
 }
 
 void add_submit_command(CLI::App& app) {
@@ -266,7 +267,7 @@ void add_submit_command(CLI::App& app) {
                   "priority of a waiting job")
       ->each([&submission = options.submission](const std::string&) { submission.changes_priority = true; })
       ->capture_default_str();
-  add_table_options(command, options.tables);
+  add_table_options(command, options.tables, "to store with the job");
   add_jumps_option(command, options.submission.jump_mode);
   add_id_bits_option(command, options.submission.min_id_width);
 }

@@ -35,8 +35,8 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
     if (!part_file || part_file->get_path() != resolved_paths_.back())
       part_file =
           std::make_unique<AtomicFile>(resolved_paths_.back(), kDefaultFileMode, LinkPolicy::kReplace);
-    part_writer_ = get_row_operations(shape).create_part_writer(path_, shape, range, thread_count,
-                                                                std::move(part_file), formula);
+    part_writer_ = get_row_operations(shape).create_part_writer(
+        path_, shape, range, thread_count, std::move(part_file), formula, options_.attachments);
     return;
   }
   if (!is_edge_list(format_) && range.row_count != shape.state_count) {

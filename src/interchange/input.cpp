@@ -91,6 +91,8 @@ Input open_files(std::span<const std::string> paths, const TextOptions& options,
     input.file_state_count = acceptor.file_state_count;
   } else if (format == InputFormat::kPart) {
     input.parts = open_parts(files);
+    if (compact::are_compact_files(input.parts))
+      input.mapped = std::make_shared<compact::MappedAutomaton>(input.parts);
   } else if (format == InputFormat::kShard && thread_count) {
     read_shards(input, *thread_count);
   } else if (format == InputFormat::kShard) {

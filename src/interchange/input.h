@@ -2,6 +2,7 @@
 #pragma once
 
 #include "automaton/part.h"
+#include "compact/mapped_automaton.h"
 #include "interchange/text_format.h"
 #include "shardfile/grouping.h"
 
@@ -10,9 +11,10 @@ namespace dfamin {
 struct Input {
   std::vector<Part> parts;  ///< As from open_parts. Text or shard files are one part with its rows in memory.
   SymbolNames symbol_names;
-  std::optional<StateNumber> file_state_count;  ///< Of AT&T text, before a sink is added.
-  std::shared_ptr<const ShardMapping> shards;   ///< Of shard files.
-  std::vector<ShardFile> shard_files;           ///< From open_input, which then returns no part.
+  std::optional<StateNumber> file_state_count;             ///< Of AT&T text, before a sink is added.
+  std::shared_ptr<const ShardMapping> shards;              ///< Of shard files.
+  std::vector<ShardFile> shard_files;                      ///< From open_input, which then returns no part.
+  std::shared_ptr<const compact::MappedAutomaton> mapped;  ///< Of .dfz files.
   std::vector<std::string> files;
   std::vector<InputFile> protected_files;  ///< Those of the options, and the implicit inputs.
 

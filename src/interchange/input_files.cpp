@@ -46,7 +46,7 @@ std::string read_prefix(const std::string& path) {
 }
 
 bool has_part_magic(std::string_view prefix) {
-  return prefix.starts_with("DFATABLE") || prefix.starts_with("DFAEDGES");
+  return prefix.starts_with("DFATABLE") || prefix.starts_with("DFAEDGES") || prefix.starts_with("DFASMALL");
 }
 
 bool has_binary_magic(std::string_view prefix) {
@@ -142,7 +142,7 @@ std::vector<std::string> list_data_files(const std::string& directory) {
   const auto first_visible = std::ranges::find_if_not(paths, is_hidden);
   if (first_visible == paths.end()) {
     throw InvalidInputError(
-        fmt::format("{}: directory has no .dfa, .edges, .shard, .csv, .tsv or .att file", directory));
+        fmt::format("{}: directory has no .dfa, .dfz, .edges, .shard, .csv, .tsv or .att file", directory));
   }
   require_data_file(*first_visible);
   if (has_binary_magic(read_prefix(*first_visible))) std::erase_if(paths, is_hidden);

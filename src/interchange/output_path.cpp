@@ -22,8 +22,8 @@ namespace fs = std::filesystem;
 bool is_foreign_format(const std::string& extension) {
   static const std::set<std::string> kExtensions = {
       // Automata.
-      ".anml", ".aut", ".ba", ".dfz", ".far", ".foma", ".fomabin", ".fsa", ".fsm", ".fst", ".hfst", ".hfstol",
-      ".hoa", ".jff", ".mata", ".mnrl", ".nfa", ".ofst", ".ol", ".sym", ".syms", ".tmb", ".vtf", ".wfst",
+      ".anml", ".aut", ".ba", ".far", ".foma", ".fomabin", ".fsa", ".fsm", ".fst", ".hfst", ".hfstol", ".hoa",
+      ".jff", ".mata", ".mnrl", ".nfa", ".ofst", ".ol", ".sym", ".syms", ".tmb", ".vtf", ".wfst",
       // Graphs, documents and images.
       ".gexf", ".gif", ".gml", ".graphml", ".htm", ".html", ".jpeg", ".jpg", ".md", ".mmd", ".pdf", ".png",
       ".ps", ".svg", ".tex", ".text",
@@ -75,11 +75,10 @@ std::optional<TextFormat> select_output_format(const std::string& path, const Te
   }
   const auto [format, compression] = parse_file_extension(path);
   if (is_foreign_format(format) || has_shard_extension(path) ||
-      (!compression.empty() && compression != ".zst")) {
+      (!compression.empty() && (compression != ".zst" || format == ".dfz"))) {
     throw InvalidInputError(
-        fmt::format("{}: cannot write {}{} files, expected .dfa, .edges, .att, .txt, .csv, .tsv, .dot or "
-                    ".gv, and .zst for "
-                    "compression",
+        fmt::format("{}: cannot write {}{} files, expected .dfz, or with an optional .zst one of .dfa, "
+                    ".edges, .att, .txt, .csv, .tsv, .dot and .gv",
                     path, format, compression));
   }
   return find_text_format(path);

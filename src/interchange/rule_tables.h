@@ -1,17 +1,10 @@
 // The CSV files of label tables and byte classes (docs/rules.md). Errors are InvalidInputError.
 #pragma once
 
-#include "automaton/byte_classes.h"
-#include "automaton/label_table.h"
+#include "automaton/rule_tables.h"
 #include "base/file.h"
 
 namespace dfamin {
-
-/// What gives the labels and the symbols of an automaton their meaning.
-struct RuleTables {
-  std::optional<LabelTable> label_table;
-  std::optional<ByteClasses> byte_classes;
-};
 
 LabelTable read_label_table(const std::string& path);
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/input_file.h"
+#include "compact/attachments.h"
 
 namespace dfamin {
 
@@ -59,6 +60,7 @@ struct TextOptions {
   std::vector<InputFile> protected_files;
   /// The file of `symbol_names` skips a number. A table that this program writes has a name for each gap.
   bool has_unnamed_gaps = false;
+  compact::Attachments attachments;  ///< For a .dfz output.
 
   bool is_protected(const std::filesystem::path& path) const;
 };

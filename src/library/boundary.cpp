@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "automaton/part_layouts.h"
+#include "interchange/input_files.h"
 #include "rows/row_digest.h"
 
 namespace dfamin {
@@ -16,6 +17,15 @@ void require_size(const Part& part, std::string_view name, std::size_t size, std
 }
 
 }  // namespace
+
+std::vector<Part> open_part_files(const std::vector<std::filesystem::path>& paths) {
+  const InputFiles files = find_input_files(std::vector<std::string>(paths.begin(), paths.end()));
+  if (files.format != InputFormat::kPart) {
+    throw InvalidInputError(fmt::format("{}: file is {}, expected a part; use dfamin convert", files.paths[0],
+                                        files.format == InputFormat::kShard ? "a shard file" : "text"));
+  }
+  return open_parts(files.paths);
+}
 
 void require_32_bit_states(const Part& part) {
   if (part.shape.state_count <= kMaxStateCount) return;

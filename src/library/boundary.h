@@ -35,6 +35,9 @@ void use_open_writer(std::unique_ptr<Writer>& pointer, const auto& function) {
   });
 }
 
+/// Opens files and directories. Throws InvalidInputError unless they are parts.
+std::vector<Part> open_part_files(const std::vector<std::filesystem::path>& paths);
+
 /// Throws InvalidInputError unless the automaton of `part` fits 32-bit states.
 void require_32_bit_states(const Part& part);
 

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "interchange/automaton_writer.h"
-#include "interchange/input_files.h"
 #include "interchange/output_path.h"
 #include "library/boundary.h"
 #include "rows/dispatch.h"
@@ -16,15 +15,6 @@ namespace {
 
 std::uint64_t get_shape_share(const Part& part) {
   return part.range.first_state == 0 && part.range.row_count > 0 ? digest_shape(part.shape) : 0;
-}
-
-std::vector<Part> open_part_files(const std::vector<std::filesystem::path>& paths) {
-  const InputFiles files = find_input_files(std::vector<std::string>(paths.begin(), paths.end()));
-  if (files.format != InputFormat::kPart) {
-    throw InvalidInputError(fmt::format("{}: file is {}, expected a part; use dfamin convert", files.paths[0],
-                                        files.format == InputFormat::kShard ? "a shard file" : "text"));
-  }
-  return open_parts(files.paths);
 }
 
 Part open_part_file(const std::filesystem::path& path) {

@@ -1,1 +1,1 @@
-dfamin_add_id_module(LIBRARIES dfamin_automaton)
+dfamin_add_id_module(LIBRARIES dfamin_compact)

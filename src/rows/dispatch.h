@@ -3,6 +3,7 @@
 
 #include "automaton/input_segment.h"
 #include "automaton/part_sink.h"
+#include "compact/attachments.h"
 
 namespace dfamin {
 
@@ -30,7 +31,7 @@ struct RowOperations {
   std::uint64_t (*digest_excluded_rows)(const Shape&, const Piece&, StateRange, DigestFormula);
   std::unique_ptr<PartSink> (*create_part_writer)(const std::string& path, const Shape&, StateRange,
                                                   unsigned thread_count, std::unique_ptr<AtomicFile>,
-                                                  DigestFormula);
+                                                  DigestFormula, const compact::Attachments&);
   void (*convert_to_legacy_pieces)(const Shape&, const Piece&, DigestFormula,
                                    const std::function<void(LegacyPiece)>&);
 };

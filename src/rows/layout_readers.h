@@ -1,4 +1,4 @@
-// The readers of the two part layouts. Each accepts both versions.
+// The readers of the part layouts. Each accepts both versions.
 #pragma once
 
 #include "automaton/part_layouts.h"
@@ -14,5 +14,7 @@ void read_table(const Part& part, const ReadOptions& options, const PieceEncoder
                 const PieceConsumer& consume);
 void read_edge_list(const Part& part, const ReadOptions& options, const PieceEncoder& encode,
                     const PieceConsumer& consume);
+void read_compact_file(const Part& part, const ReadOptions& options, const PieceEncoder& encode,
+                       const PieceConsumer& consume);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -43,7 +43,8 @@ void read_part(const Part& part, const ReadOptions& options, const PieceEncoder&
   };
   const unsigned thread_count = limit_thread_count(part, options.thread_count);
   if (part.rows || part.produce_rows) return read_memory_part(part, thread_count, check_and_encode, consume);
-  const auto read_layout = part.format.layout == PartLayout::kTable ? read_table : read_edge_list;
+  constexpr std::array kLayoutReaders = {read_table, read_edge_list, read_compact_file};
+  const auto read_layout = kLayoutReaders.at(static_cast<std::size_t>(part.format.layout));
   read_layout(part, {thread_count, options.partition_memory_bytes}, check_and_encode, consume);
 }
 

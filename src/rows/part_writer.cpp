@@ -6,6 +6,8 @@
 #include "automaton/part_layouts.h"
 #include "automaton/zstd_frame.h"
 #include "base/ordered_pipeline.h"
+#include "compact/file_writer.h"
+#include "rows/part_pieces.h"
 #include "rows/row_codec.h"
 #include "rows/row_digest.h"
 #include "rows/window_assembler.h"
@@ -32,6 +34,8 @@ struct FormattedRows {
   Bytes rows;  ///< Table rows, or the labels of an edge list.
   Bytes records;
   std::uint64_t digest = 0;
+  Buffer<StateNumber> table;       ///< For a compact file, in place of the bytes.
+  std::uint64_t table_digest = 0;  ///< By the current formula.
 };
 
 /// Sets the labels and records of an edge list.
@@ -54,7 +58,13 @@ void split_table(std::span<const StateId> table, std::uint32_t symbol_count, Sta
 /// `table` has a label and the targets for each state of `range`.
 FormattedRows format_rows(const Part& part, Buffer<StateId> table, StateRange range, DigestFormula formula) {
   FormattedRows formatted{.digest = digest_table(part.shape, range.first_state, table, formula)};
-  if (part.format.layout == PartLayout::kTable) {
+  if (part.format.layout == PartLayout::kCompact) {
+    formatted.table.resize(table.size());
+    std::ranges::copy(table, formatted.table.begin());
+    formatted.table_digest = formula == DigestFormula::kCurrent
+                                 ? formatted.digest
+                                 : digest_table(part.shape, range.first_state, table);
+  } else if (part.format.layout == PartLayout::kTable) {
     formatted.rows = encode_table(part.shape, std::move(table));
   } else if (get_id_width(part.shape.state_count) == IdWidth::k32) {
     split_table<std::uint32_t>(table, part.shape.symbol_count, range, formatted);
@@ -70,8 +80,10 @@ FormattedRows format_rows(const Part& part, Buffer<StateId> table, StateRange ra
 
 class PartWriter final : public PartSink {
  public:
-  PartWriter(Part part, unsigned thread_count, std::unique_ptr<AtomicFile> file, DigestFormula formula)
+  PartWriter(Part part, unsigned thread_count, std::unique_ptr<AtomicFile> file, DigestFormula formula,
+             const compact::Attachments& attachments)
       : part_(std::move(part)),
+        thread_count_(thread_count),
         formula_(formula),
         file_(file ? std::move(file) : std::make_unique<AtomicFile>(part_.path)),
         next_state_(part_.range.first_state),
@@ -83,6 +95,8 @@ class PartWriter final : public PartSink {
     Bytes header = encode_part_header(part_);
     if (part_.format.is_compressed) compress_frame(std::exchange(header, {}), kCompressionLevel, header);
     file_->append_bytes(header);
+    if (part_.format.layout == PartLayout::kCompact)
+      compact_writer_.emplace(part_, *file_, attachments, thread_count);
     if (part_.format.is_compressed && part_.format.layout == PartLayout::kEdgeList) {
       record_file_.emplace(create_scratch_file(file_->get_path().parent_path()));
     }
@@ -126,6 +140,7 @@ class PartWriter final : public PartSink {
     require_complete_range(part_.range, next_state_);
     require_digest(part_.path, digest_, expected_digest);
     if (record_file_) append_record_file(*record_file_);
+    if (compact_writer_) finish_compact_file(*compact_writer_);
     return digest_;
   }
 
@@ -152,6 +167,8 @@ class PartWriter final : public PartSink {
 
   void write_rows(const FormattedRows& formatted) {
     digest_ += formatted.digest;
+    table_digest_ += formatted.table_digest;
+    if (compact_writer_) return compact_writer_->add_rows(formatted.table);
     file_->append_bytes(formatted.rows);
     if (record_file_) {
       record_blocks_.push_back(write_spill_block(*record_file_, records_size_, formatted.records));
@@ -170,13 +187,23 @@ class PartWriter final : public PartSink {
     }
   }
 
+  /// Also reads the file back, since its rows have passed through an encoder after their digest was taken.
+  void finish_compact_file(compact::FileWriter& writer) {
+    writer.finish_file(table_digest_);
+    const Part written = open_parts(std::array{file_->stage_file().string()})[0];
+    require_digest(part_.path, digest_part(written, {thread_count_}), table_digest_);
+  }
+
   Part part_;
+  unsigned thread_count_;
   DigestFormula formula_;
   std::unique_ptr<AtomicFile> file_;
   /// Holds the records of a compressed edge list until the size of the labels before them is known.
   std::optional<File> record_file_;
   std::vector<SpillBlock> record_blocks_;
   std::uint64_t records_size_ = 0;
+  std::optional<compact::FileWriter> compact_writer_;
+  std::uint64_t table_digest_ = 0;
   StateNumber next_state_;
   std::uint64_t digest_;
   OrderedPipeline<Scratch, FormattedRows> pipeline_;
@@ -187,11 +214,11 @@ class PartWriter final : public PartSink {
 
 std::unique_ptr<PartSink> create_part_writer(const std::string& path, const Shape& shape, StateRange range,
                                              unsigned thread_count, std::unique_ptr<AtomicFile> file,
-                                             DigestFormula formula) {
+                                             DigestFormula formula, const compact::Attachments& attachments) {
   const PartFormat format = find_part_format(path).value_or(
       PartFormat{.is_compressed = parse_file_extension(path).compression == ".zst"});
   return std::make_unique<PartWriter>(Part{path, IdShape::narrow_shape(shape), range, format}, thread_count,
-                                      std::move(file), formula);
+                                      std::move(file), formula, attachments);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -42,7 +42,7 @@ class WideRowsTest : public testing::TestWithParam<std::tuple<StateNumber, std::
   Part write_part(const std::string& name) {
     const std::string path = directory.get_path() / name;
     const std::unique_ptr<PartSink> writer = get_row_operations(shape).create_part_writer(
-        path, shape, range, /*thread_count=*/2, nullptr, DigestFormula::kCurrent);
+        path, shape, range, /*thread_count=*/2, nullptr, DigestFormula::kCurrent, {});
     for (StateNumber row = 0; row < range.row_count; row += 1000) {
       writer->add_rows(1000, [&](StateNumber first_state, DenseRows& chunk) {
         chunk = make_rows(shape, first_state, chunk.get_row_count());

@@ -217,7 +217,7 @@ def test_rule_ids_are_never_lost_silently(dfamin, tmp_path, shard_path, command)
 
 @pytest.mark.parametrize("output, table", [("a.csv", "a.csv"), ("a.csv", "a.labels.csv"), ("a.dfa", "a.json"),
                                            ("a.dfa", "absent/a.csv"), ("a.shard", "a.csv"),
-                                           ("a.dfz", "a.csv")])
+                                           ("a.dfz.zst", "a.csv")])
 def test_unusable_outputs_are_refused(dfamin, tmp_path, shard_path, output, table):
     dfamin.run("convert", shard_path, "-o", tmp_path / output, "--output-label-table", tmp_path / table,
                exit_code=2)
