@@ -73,13 +73,27 @@ def test_node_drains_on_sigterm_and_its_job_takes_it_up_again(start_cluster, sma
         return wait_for_status(cluster, "job", lambda job: job["workers"] and node_id not in job["workers"])
 
     first_node = cluster.run_json("cluster", "status")["coordinator"]
-    recovery = drain_node(first_node)["recoveries"][-1]
+    recovery = drain_node(first_node)["recoveries"][0]
     assert f"node {first_node} got SIGTERM" in recovery["cause"]
     assert recovery["resumed_from_round"] >= status["committed_round"]
     cluster.start_nodes()
     assert first_node in drain_node((first_node + 1) % 3)["workers"]
     pause.release_job()
     assert cluster.run_json("wait", "job")["digest"] == digest
+
+
+def test_running_job_grows_when_a_node_returns(start_cluster, tmp_path):
+    """A job grows only while it commits, so no pause point can hold it. Its rounds would take minutes."""
+    cluster, path = start_cluster(3), tmp_path / "chain.dfa"
+    cluster.run("generate", "layered", "--states", 2_000_000, "--symbols", 2, "--depth", 1_900_000,
+                "-o", path)
+    pause, _ = hold_job(cluster, "job", path, "--workers", 3, "--jumps", "off")
+    with cluster.pause_node(2):
+        wait_for_status(cluster, "job", lambda job: job["worker_count"] == 2 and job["recoveries"])
+    pause.release_job()
+    status = wait_for_status(cluster, "job", lambda job: job["worker_count"] == 3)
+    resumed_round = status["recoveries"][-1]["resumed_from_round"]
+    wait_for_status(cluster, "job", lambda job: job["committed_round"] > resumed_round)
 
 
 def test_healthz_needs_no_token_and_fails_without_a_quorum(start_cluster):
