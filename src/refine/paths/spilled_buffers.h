@@ -14,7 +14,7 @@ void run_with_spilled_buffers(const Shard& shard, bool is_memory_short, auto act
   if (!is_memory_short) return action();
   SpillStore store({0, shard.memory.scratch_space}, "values");
   // A statement of its own, because the arguments of store_values live until its end.
-  std::tuple<StoredBuffer<T>...> stored_buffers{store.store_values(std::move(buffers))...};
+  std::tuple<StoredBuffer<T>...> stored_buffers{store.store_values(std::exchange(buffers, {}))...};
   action();
   std::apply([&](auto&... stored) { ((buffers = stored.take_values()), ...); }, stored_buffers);
 }
