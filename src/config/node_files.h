@@ -43,8 +43,8 @@ struct NodeFiles {
   std::filesystem::path member_generation;         ///< The Generation of the member, if that was rebuilt.
   std::filesystem::path import_directory;          ///< Becomes `etcd_directory` when a rebuild has filled it.
   std::filesystem::path discarded_database;        ///< See DiscardedDatabase.
-  std::filesystem::path store_seal;                ///< See store_seal.h.
-  std::filesystem::path store_seal_identity;       ///< See store_seal.h.
+  std::filesystem::path store_seal;                ///< See sealed_record_log.h.
+  std::filesystem::path store_seal_identity;       ///< See sealed_record_log.h.
   std::filesystem::path seal;                      ///< See disk_seal.h.
   std::filesystem::path seal_identity;             ///< See disk_seal.h.
   std::filesystem::path lock;                      ///< Held by the node's process.

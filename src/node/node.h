@@ -11,6 +11,7 @@
 #include "node/node_drainer.h"
 #include "node/peer_connector.h"
 #include "node/rebuild_service.h"
+#include "node/sealed_record_log.h"
 #include "node/segment_collector.h"
 #include "node/storage_binding.h"
 #include "records/record_file.h"
@@ -46,7 +47,8 @@ class Node {
   GroupRegistry groups_;
   Membership membership_;
   RecordFile record_file_{config_.data_directory / "records"};
-  RecordStore record_store_{record_file_};
+  SealedRecordLog record_log_{config_, record_file_};
+  RecordStore record_store_{record_log_, membership_.get_incarnation()};
   RebuildService rebuild_service_{config_, transport_, membership_, record_store_};
   MemberService member_service_{transport_, record_store_};
   PeerConnector connector_{config_, transport_, membership_};

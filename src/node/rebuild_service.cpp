@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 constexpr MethodId kStoreQueryMethod = 222;
 constexpr MethodId kListAddressesMethod = 223;  ///< Known node IDs to the addresses of the others.
 
-constexpr auto kSealCheckInterval = 200ms;
 constexpr auto kRescueCheckInterval = 500ms;
 constexpr auto kReportCallTimeout = 3s;
 constexpr auto kPageCallTimeout = 30s;
@@ -46,25 +45,23 @@ RebuildService::RebuildService(const NodeConfig& config, Transport& transport, M
       transport_(transport),
       membership_(membership),
       store_(store),
-      seal_(config, store),
       discarded_database_(config),
-      seal_task_("sealing the record store", kSealCheckInterval,
-                 [this] {
-                   if (has_current_publication()) seal_.mark_intact();
-                 }),
       rebuild_task_("rebuilding etcd", kRescueCheckInterval, [this] {
         run_requested_rebuild();
         request_rescue_if_needed();
       }) {
   serve_store_calls<StoreQuery>(kStoreQueryMethod, [this](const StoreQuery& query) {
-    StoreReport report =
-        answer_store_query(store_, query, membership_.get_incarnation(), seal_.get_disk_state());
+    StoreReport report = answer_store_query(store_, query);
     report.highest_node_id = find_highest_node_id(config_, store_);
     return report;
   });
   serve_store_calls<std::set<NodeId>>(kListAddressesMethod,
                                       std::bind_front(&RebuildService::list_stored_addresses, this));
   serve_store_calls(kRebuildStatusMethod, [this] { return get_status(); });
+  serve_store_calls(kConfirmDiskMethod, [this] {
+    store_.confirm_disk();
+    return get_status();
+  });
   serve_calls<RebuildRequest>(transport, kStartRebuildMethod,
                               std::bind_front(&RebuildService::request_rebuild, this));
   if (is_rebuild_requested(config)) {
@@ -79,8 +76,8 @@ RebuildService::RebuildService(const NodeConfig& config, Transport& transport, M
 
 RebuildService::~RebuildService() {
   stop_source_.request_stop();
-  for (const MethodId method :
-       {kStoreQueryMethod, kListAddressesMethod, kRebuildStatusMethod, kStartRebuildMethod})
+  for (const MethodId method : {kStoreQueryMethod, kListAddressesMethod, kRebuildStatusMethod,
+                                kConfirmDiskMethod, kStartRebuildMethod})
     transport_.unregister_handler(method);
   store_thread_.join();
 }

@@ -6,7 +6,6 @@
 #include "cluster/membership/membership.h"
 #include "cluster/provisioning/rebuild_messages.h"
 #include "node/discarded_database.h"
-#include "node/store_seal.h"
 #include "records/rebuild.h"
 
 namespace dfamin {
@@ -16,7 +15,6 @@ namespace dfamin {
 /// nodes.
 class RebuildService {
  public:
-  /// Must precede the first publication to `store`.
   RebuildService(const NodeConfig& config, Transport& transport, Membership& membership, RecordStore& store);
   ~RebuildService();
 
@@ -43,14 +41,12 @@ class RebuildService {
   Transport& transport_;
   Membership& membership_;
   RecordStore& store_;
-  StoreSeal seal_;
   DiscardedDatabase discarded_database_;  // Only `rebuild_task_` uses it.
   std::stop_source stop_source_;
   std::mutex mutex_;  // Guards the next two members.
   std::optional<RebuildRequest> request_;
   std::map<std::uint64_t, RebuildError> errors_;  // By the ID of the request.
   boost::asio::thread_pool store_thread_{1};
-  PeriodicTask seal_task_;
   PeriodicTask rebuild_task_;
 };
 

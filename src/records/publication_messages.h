@@ -36,6 +36,9 @@ struct PublishRequest {
   std::uint64_t published_digest = 0;  ///< Of its records at its latest completed publication, or 0.
   std::vector<ChangeStep> steps;       ///< Oldest first.
   std::optional<RecordComparison> comparison;
+  std::uint64_t publication_count = 0;  ///< Of the completed ones of this coordinator.
+  /// The process of the receiver that is admitted once it has the records with `digest`, or 0.
+  std::uint64_t admitted_incarnation = 0;
 };
 
 struct RecordInventory {
@@ -60,6 +63,8 @@ struct PublishReply {
   std::optional<RecordInventory> inventory;  ///< Unless `digest` is that of the request.
   RecordOffer offer;
   std::string disk_error;  ///< Empty if the records with `digest` are synced.
+  /// The process of a store that may have forgotten a promise or a record, or 0 if it is admitted.
+  std::uint64_t unadmitted_incarnation = 0;
 };
 
 }  // namespace dfamin

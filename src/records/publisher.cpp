@@ -73,6 +73,7 @@ std::set<JobId> Publisher::read_database(DatabaseQuery query, std::set<JobId> jo
     // Either etcd or this node is from another history. The members refuse etcd's records if it is etcd.
     records_ = {};
     steps_.clear();
+    peers_.clear();
     unread_ids_.clear();
     unadopted_ids_.clear();
     restorations_.clear();
@@ -187,8 +188,11 @@ std::optional<Publisher::Call> Publisher::make_request(NodeId node) {
   if (needs_new_round_) return std::nullopt;
   const Peer& peer = peers_[node];
   Call call{round_number_, {generation_, records_.get_digest(), published_digest_}};
+  call.request.publication_count = publication_count_;
+  if (peer.is_admissible) call.request.admitted_incarnation = peer.unadmitted_incarnation;
   const bool is_current = peer.digest == call.request.digest;
-  if (peer.round_number == round_number_ && (is_current || peer.status != PublishStatus::kAccepted))
+  if (peer.round_number == round_number_ &&
+      ((is_current && !peer.is_admissible) || peer.status != PublishStatus::kAccepted))
     return std::nullopt;
   if (is_current) return call;
   auto step =
@@ -225,7 +229,15 @@ RecordComparison Publisher::make_comparison(const std::optional<RecordInventory>
 void Publisher::handle_reply(NodeId node, std::uint64_t round_number, const PublishReply& reply) {
   Peer& peer = peers_[node];
   if (round_number < peer.round_number) return;
-  peer = {round_number, reply.status, reply.digest, reply.inventory, reply.disk_error.empty()};
+  const bool is_same_process = reply.unadmitted_incarnation == peer.unadmitted_incarnation;
+  peer = {round_number,
+          reply.status,
+          reply.digest,
+          reply.inventory,
+          reply.disk_error.empty(),
+          reply.unadmitted_incarnation,
+          is_same_process ? peer.first_round_number : round_number_ + 1,
+          is_same_process && peer.is_admissible};
   if (needs_new_round_ || reply.status == PublishStatus::kHigherGeneration) return;
   const std::uint64_t base_digest = records_.get_digest();
   RecordChanges changes;
@@ -279,6 +291,15 @@ std::set<NodeId> Publisher::list_acknowledged_nodes() const {
   return nodes;
 }
 
+std::set<NodeId> Publisher::select_admitted_nodes(std::set<NodeId> nodes) const {
+  std::erase_if(nodes, [&](NodeId node) {
+    const auto peer = peers_.find(node);
+    return peer == peers_.end() || !peer->second.has_synced || peer->second.unadmitted_incarnation != 0 ||
+           peer->second.status != PublishStatus::kAccepted;
+  });
+  return nodes;
+}
+
 std::map<NodeId, PublishStatus> Publisher::list_refusals() const {
   std::map<NodeId, PublishStatus> refusals;
   for (const auto& [node, peer] : peers_) {
@@ -287,20 +308,50 @@ std::map<NodeId, PublishStatus> Publisher::list_refusals() const {
   return refusals;
 }
 
+bool Publisher::is_majority(const std::set<NodeId>& nodes) const {
+  const MemberList& list = records_.get_members();
+  return list.members.empty() ? MemberList{.members = initial_members_}.has_majority(nodes)
+                              : list.has_majority(nodes);
+}
+
 bool Publisher::has_majority() const {
   if (needs_new_round_) return false;
-  const MemberList& list = records_.get_members();
-  if (list.members.empty())
-    return MemberList{.members = initial_members_}.has_majority(list_acknowledged_nodes());
-  return list.has_majority(list_acknowledged_nodes());
+  const std::set<NodeId> nodes = list_acknowledged_nodes();
+  // Before the first member list, no store has anything to forget.
+  if (records_.get_members().members.empty()) return is_majority(nodes);
+  return is_majority(select_admitted_nodes(nodes)) || std::ranges::includes(nodes, list_members());
+}
+
+void Publisher::admit_stores() {
+  for (auto& [node, peer] : peers_)
+    peer.is_admissible |= peer.unadmitted_incarnation != 0 && peer.first_round_number <= round_number_;
+}
+
+bool Publisher::has_waiting_store() const {
+  return std::ranges::any_of(peers_, [](const auto& entry) {
+    return entry.second.unadmitted_incarnation != 0 && !entry.second.is_admissible;
+  });
 }
 
 bool Publisher::finish_round() {
+  if (!is_majority(select_admitted_nodes(list_acknowledged_nodes()))) {
+    // Stores that restart one after another could each have forgotten the same promise.
+    const auto has_restarted = [&](NodeId node) {
+      const Peer& peer = peers_[node];
+      return peer.unadmitted_incarnation != 0 && peer.first_round_number > round_number_;
+    };
+    if (records_.get_members().members.empty() || std::ranges::none_of(list_members(), has_restarted))
+      admit_stores();
+    needs_new_round_ = true;
+    return false;
+  }
   const bool has_read_everything = unread_ids_.empty() && !has_unread_cluster_state_;
   MemberList list = records_.get_members();
   if (has_read_everything && !list.members.empty() && !lacks_members_ && !outdated_placement_revision_ &&
       restorations_.empty()) {
     published_digest_ = records_.get_digest();
+    ++publication_count_;
+    admit_stores();
     return true;
   }
   needs_new_round_ = true;
@@ -338,12 +389,16 @@ PublicationResult Publisher::make_result(const std::string& job_name) const {
   return result;
 }
 
-bool Publisher::change_members(const std::set<NodeId>& members) {
+bool Publisher::change_members(std::set<NodeId> members) {
   MemberList list = records_.get_members();
+  // No publication could admit the stores of a list in which they are needed for a majority.
+  const std::set<NodeId> admitted_nodes = select_admitted_nodes(members);
+  std::erase_if(members,
+                [&](NodeId node) { return !list.members.contains(node) && !admitted_nodes.contains(node); });
   if (list.is_changing()) {
     list.previous_members.clear();
     list.changes.add_change(std::exchange(list.next_change_id, 0));
-  } else if (!members.empty() && members != list.members) {
+  } else if (members != list.members && MemberList{.members = members}.has_majority(admitted_nodes)) {
     list.previous_members = std::exchange(list.members, members);
     list.next_change_id = draw_id_();
   } else {

@@ -23,6 +23,10 @@ struct PublicationScope {
 /// 2. make_request and handle_reply exchange messages with all nodes, until has_majority.
 /// 3. finish_round completes the publication, or adopts records and asks for another round.
 ///
+/// A store that may have forgotten a promise or a record counts in no majority until it is admitted. That
+/// takes a round which began after its first reply, and which a majority of admitted stores or all members
+/// have acknowledged: one of them would have had what it forgot.
+///
 /// It may abandon a round at any time. Not thread-safe. Methods that use the database throw its errors.
 class Publisher {
  public:
@@ -44,20 +48,26 @@ class Publisher {
 
   /// Whether a reply has made this round futile, so that the caller should begin another.
   bool needs_new_round() const { return needs_new_round_; }
-  /// Whether a majority has synced exactly the present records, for requests of this round.
+  /// Whether enough stores have synced exactly the present records, for requests of this round, to complete
+  /// the publication or to admit stores.
   bool has_majority() const;
   /// Requires has_majority. Returns whether the publication is complete.
   bool finish_round();
 
+  /// Whether the next completed publication would admit a store.
+  bool has_waiting_store() const;
+
   /// Requires that the last round has completed a publication. Makes the next write towards the member list
-  /// `members`, and returns false if none is needed.
-  bool change_members(const std::set<NodeId>& members);
+  /// `members`, and returns false if none is needed. A node is added only once it is admitted.
+  bool change_members(std::set<NodeId> members);
 
   const RecordSet& get_records() const { return records_; }
   /// The nodes whose acknowledgments count.
   std::set<NodeId> list_members() const;
-  /// The nodes that has_majority counts.
+  /// The nodes that have synced the present records in this round.
   std::set<NodeId> list_acknowledged_nodes() const;
+  /// Those of `nodes` whose latest reply shows that they are admitted.
+  std::set<NodeId> select_admitted_nodes(std::set<NodeId> nodes) const;
   /// The nodes whose latest reply was a refusal.
   std::map<NodeId, PublishStatus> list_refusals() const;
   /// Of etcd at the read of this round.
@@ -76,8 +86,13 @@ class Publisher {
     std::optional<std::uint64_t> digest;
     std::optional<RecordInventory> inventory;
     bool has_synced = false;
+    std::uint64_t unadmitted_incarnation = 0;
+    std::uint64_t first_round_number = 0;  ///< The first that began after a reply of that incarnation.
+    bool is_admissible = false;
   };
 
+  bool is_majority(const std::set<NodeId>& nodes) const;
+  void admit_stores();
   void compare_all_jobs(DatabaseQuery& query);
   /// Returns the jobs that etcd has neither under their names nor as tombstones.
   std::set<JobId> read_database(DatabaseQuery query, std::set<JobId> job_ids, bool adopts_jobs);
@@ -95,6 +110,7 @@ class Publisher {
   std::deque<std::pair<ChangeStep, std::size_t>> steps_;  ///< The latest ones, with their sizes.
   std::map<NodeId, Peer> peers_;
   std::uint64_t published_digest_ = 0;
+  std::uint64_t publication_count_ = 0;
   bool has_compared_all_jobs_ = false;
   std::set<JobId> unread_ids_;            ///< Jobs that etcd may lack, so that the next round must read them.
   bool has_unread_cluster_state_ = true;  ///< Likewise for the placement and the cluster record.

@@ -53,8 +53,8 @@ struct DoubtfulNodes {
       const auto report = reports.find(node);
       if (report == reports.end()) {
         silent_nodes.push_back(node);
-      } else if (report->second.disk != DiskState::kIntact) {
-        (report->second.disk == DiskState::kRebooted ? rebooted_nodes : replaced_nodes).push_back(node);
+      } else if (const DiskState disk = report->second.state.get_disk_state(); disk != DiskState::kIntact) {
+        (disk == DiskState::kRebooted ? rebooted_nodes : replaced_nodes).push_back(node);
       }
     }
     rollback_count = std::min(rebooted_nodes.size(), max_rollback_count);
@@ -214,7 +214,9 @@ void Rebuild::merge_jobs(Reports& reports) {
       }
     }
   }
-  if (queries_.empty()) begin_step(Step::kConfirm, promises_, {StoreQuery::kReport});
+  if (!queries_.empty()) return;
+  begin_step(Step::kConfirm, promises_, {StoreQuery::kConfirm, generation_});
+  for (auto& [node, query] : queries_) query.incarnation = promises_.at(node).incarnation;
 }
 
 void Rebuild::finish_confirmation(Reports reports) {

@@ -4,8 +4,8 @@
 // 2. Promise: the stores sync a higher generation, and refuse older publications from then on.
 // 3. Fetch the records, once for each distinct content.
 // 4. Confirm: ask again, and count only the stores whose process and promise are unchanged. A store that
-// forgot
-//    its promise during step 2 could otherwise be counted here, and also complete an old publication.
+//    forgot its promise during step 2 could otherwise be counted here, and also complete an old publication.
+//    The imported records then admit these stores.
 #pragma once
 
 #include <functional>

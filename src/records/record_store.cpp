@@ -14,8 +14,8 @@ bool has_ended(const JobHeader& header) { return header.stage >= RecordStage::kE
 
 }  // namespace
 
-RecordStore::RecordStore(RecordLog& log)
-    : log_(log), content_(log.load_content()), saved_state_(content_.state) {
+RecordStore::RecordStore(RecordLog& log, std::uint64_t incarnation)
+    : log_(log), incarnation_(incarnation), content_(log.load_content()), saved_state_(content_.state) {
   mark_all_ends_unpublished();
 }
 
@@ -35,6 +35,13 @@ PublishReply RecordStore::handle_publication(const PublishRequest& request) {
     }
     if (request.comparison) reply.status = merge_comparison(*request.comparison, reply.offer);
     confirm_publication(request.published_digest);
+    admit_if_current(request);
+  }
+  if (reply.status != PublishStatus::kAccepted) {
+    ++refusal_count_;
+  } else if (std::exchange(publication_count_, request.publication_count) != request.publication_count &&
+             request.publication_count > 0) {
+    ++completion_count_;
   }
   try {
     save_changes();
@@ -43,6 +50,7 @@ PublishReply RecordStore::handle_publication(const PublishRequest& request) {
   }
   reply.promise = content_.state.promise;
   reply.digest = records.get_digest();
+  if (!content_.state.is_admitted()) reply.unadmitted_incarnation = incarnation_;
   if (reply.digest != request.digest) {
     reply.inventory = {records.get_members(), records.get_latest_revision(), records.get_placement_digest(),
                        records.get_cluster_digest(), records.get_job_digests()};
@@ -55,6 +63,19 @@ Generation RecordStore::save_promise(const Generation& generation) {
   raise_promise(generation);
   save_changes();
   return content_.state.promise;
+}
+
+void RecordStore::expect_import(const Generation& generation) {
+  const std::lock_guard lock(mutex_);
+  StoreState& state = content_.state;
+  if (!state.is_admitted() && state.promise == generation) state.admitting_generation = generation;
+  save_changes();
+}
+
+void RecordStore::confirm_disk() {
+  const std::lock_guard lock(mutex_);
+  if (content_.state.disk == DiskState::kRebooted) content_.state.disk = DiskState::kIntact;
+  save_changes();
 }
 
 RecordSet RecordStore::copy_records() const {
@@ -91,6 +112,14 @@ bool RecordStore::is_superseded(const Generation& generation) const {
          (generation.counter == stored.counter && generation != stored);
 }
 
+void RecordStore::admit_if_current(const PublishRequest& request) {
+  StoreState& state = content_.state;
+  const bool is_import = request.generation.nonce != 0 && request.generation == state.admitting_generation;
+  if ((is_import || request.admitted_incarnation == incarnation_) &&
+      content_.records.get_digest() == request.digest)
+    state = {.promise = state.promise, .is_complete = true};
+}
+
 void RecordStore::note_unpublished_ends() {
   for (const RecordChange& change :
        std::span(unsaved_changes_).subspan(std::exchange(noted_change_count_, unsaved_changes_.size()))) {
@@ -112,7 +141,6 @@ void RecordStore::mark_all_ends_unpublished() {
 void RecordStore::confirm_publication(std::uint64_t published_digest) {
   note_unpublished_ends();
   if (content_.records.get_digest() != published_digest) return;
-  content_.state.is_complete = true;
   published_revision_ = content_.records.get_latest_revision();
   published_end_count_ += unpublished_end_ids_.size();
   unpublished_end_ids_.clear();

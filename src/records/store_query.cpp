@@ -4,14 +4,14 @@
 
 namespace dfamin {
 
-StoreReport answer_store_query(RecordStore& store, const StoreQuery& query, std::uint64_t incarnation,
-                               DiskState disk) {
+StoreReport answer_store_query(RecordStore& store, const StoreQuery& query) {
   if (query.kind == StoreQuery::kPromise) store.save_promise(query.generation);
+  if (query.kind == StoreQuery::kConfirm && query.incarnation == store.get_incarnation())
+    store.expect_import(query.generation);
   return store.read_content([&](const StoreContent& content) {
     const RecordSet& records = content.records;
-    StoreReport report{incarnation,           content.state.is_complete ? disk : DiskState::kEmpty,
-                       content.state,         records.get_digest(),
-                       records.get_members(), records.get_jobs().size()};
+    StoreReport report{store.get_incarnation(), content.state, records.get_digest(), records.get_members(),
+                       records.get_jobs().size()};
     if (query.kind == StoreQuery::kClusterRecords)
       report.records = {records.get_placement(), records.get_cluster_record()};
     if (query.kind != StoreQuery::kJobs) return report;

@@ -3,21 +3,20 @@
 
 #include <limits>
 
-#include "config/disk_state.h"
 #include "records/record_store.h"
 
 namespace dfamin {
 
 struct StoreQuery {
-  enum Kind : std::uint8_t { kReport, kPromise, kClusterRecords, kJobs };
+  enum Kind : std::uint8_t { kReport, kPromise, kConfirm, kClusterRecords, kJobs };
   Kind kind = kReport;
-  Generation generation;   ///< For kPromise.
-  JobId first_job_id = 0;  ///< For kJobs.
+  Generation generation;          ///< For kPromise and kConfirm.
+  JobId first_job_id = 0;         ///< For kJobs.
+  std::uint64_t incarnation = 0;  ///< For kConfirm: that of the promise.
 };
 
 struct StoreReport {
-  std::uint64_t incarnation = 0;  ///< Of the node's process.
-  DiskState disk = DiskState::kEmpty;
+  std::uint64_t incarnation = 0;  ///< Of the store.
   StoreState state;
   std::uint64_t digest = 0;
   MemberList members;
@@ -28,8 +27,7 @@ struct StoreReport {
   NodeId highest_node_id = std::numeric_limits<NodeId>::max();
 };
 
-/// `disk` is the verdict of the store's seal. Throws the errors of `store`.
-StoreReport answer_store_query(RecordStore& store, const StoreQuery& query, std::uint64_t incarnation,
-                               DiskState disk);
+/// Throws the errors of `store`.
+StoreReport answer_store_query(RecordStore& store, const StoreQuery& query);
 
 }  // namespace dfamin

@@ -12,7 +12,6 @@ from local_cluster import wait_until
 from machine_cluster import MachineCluster
 from pause_points import JobPause
 from test_cluster_history import assert_downloads, complete_job
-from test_known_membership_issues import mark_known_issue
 
 HEAD = "mirrored/job/job"
 PROGRESS = "scrubbed/job/progress/job"
@@ -70,11 +69,11 @@ def test_no_answer_denies_a_job_that_etcd_has_lost(cluster, small_input, lost_pr
 
 
 def test_job_is_adopted_without_a_request_by_a_coordinator_that_never_stored_it(cluster, small_input):
-    _, digest = complete_job(cluster, "job", small_input)
     coordinator = cluster.get_status()["coordinator"]
     successor = min({0, 1, 2} - {coordinator})
     cluster.stop_processes([successor], signal.SIGTERM)
-    shutil.rmtree(cluster.get_machine(successor) / "data/records")
+    _, digest = complete_job(cluster, "job", small_input)
+    coordinator = cluster.get_status()["coordinator"]
     cluster.processes[coordinator].send_signal(signal.SIGSTOP)  # Its etcd member continues.
     damage_all_databases(cluster, [HEAD, PROGRESS, PARTS])
     cluster.stop_processes([coordinator])
@@ -142,14 +141,14 @@ def test_damaged_record_file_is_reported_and_refilled(cluster, small_input):
     cluster.stop_processes([1], signal.SIGTERM)
     wait_until(lambda: cluster.get_job_code("job", 0) == 200)  # Node 0 is part of this majority.
     cluster.stop_processes([0, 2], signal.SIGTERM)
-    shutil.rmtree(cluster.get_machine(2) / "data/records")
-    cluster.start_processes([0, 2])
+    for node_id in (1, 2):
+        shutil.rmtree(cluster.get_machine(node_id) / "data/records")
+    cluster.start_processes(range(3))
     wait_until(lambda: cluster.get_job_code("job", 0) == 200)
     damage_all_databases(cluster, [HEAD, PROGRESS, PARTS])
     assert_downloads(cluster, "job", digest)
 
 
-@mark_known_issue("a node that has forgotten its acknowledgment counts in a majority at once")
 def test_emptied_member_does_not_help_to_deny_a_job_that_etcd_has_lost(cluster, small_input):
     cluster.stop_processes([2], signal.SIGTERM)
     _, digest = complete_job(cluster, "job", small_input)
@@ -159,16 +158,16 @@ def test_emptied_member_does_not_help_to_deny_a_job_that_etcd_has_lost(cluster, 
     cluster.stop_processes([0, 1])
     shutil.rmtree(cluster.get_machine(1) / "data/records")
     cluster.start_processes([1, 2])
-    deadline = time.monotonic() + 60
-    is_denied = False
-    while not is_denied and time.monotonic() < deadline:
-        is_denied = cluster.get_job_code("job", 2) == 404
-        time.sleep(0.1)
+
+    def is_store_excluded():
+        assert cluster.get_job_code("job", 2) in (0, 503)
+        return "node 1: it was rebooted, restored or emptied" in str(cluster.get_status().get("problems"))
+
+    wait_until(is_store_excluded)
+    assert cluster.get_job_code("job", 2) == 503
     cluster.start_processes([0])
     wait_until(lambda: cluster.get_job_code("job", 2) == 200)
     assert_downloads(cluster, "job", digest)
-    if is_denied:
-        pytest.fail("the job got 404 while node 0 was down")
 
 
 def test_member_list_follows_additions_and_removals(tmp_path):

@@ -13,7 +13,9 @@ using testing::Pair;
 
 class AdoptionTest : public testing::Test {
  protected:
-  explicit AdoptionTest(NodeId node_count = 3, NodeId member_count = 3) : cluster(node_count, member_count) {}
+  explicit AdoptionTest(NodeId node_count = 3, NodeId member_count = 3) : cluster(node_count, member_count) {
+    cluster.admit_all_stores();
+  }
 
   void add_sealed_job(const std::string& name, JobId job_id) {
     etcd.create_job(name, job_id);
@@ -50,6 +52,27 @@ TEST_F(AdoptionTest, NewCoordinatorWithoutRecordsAdoptsALostJobAndKeepsTheNewOwn
   EXPECT_THAT(etcd.jobs, ElementsAre(Key("job"), Key("job.recovered-7")));
   EXPECT_EQ(etcd.jobs.at("job.recovered-7").entries.at("part/1").value, "rows");
   EXPECT_EQ(coordinator->publisher.make_result("job").job_id, 8);
+}
+
+TEST_F(AdoptionTest, EmptiedStoreCountsOnlyAfterAPublicationThatDidNotNeedIt) {
+  ASSERT_TRUE(cluster.publish_all(*coordinator));
+  add_sealed_job("job", 7);
+  ASSERT_TRUE(publish_job({0, 1}));
+  etcd.jobs.clear();
+  cluster.nodes[1].replace_disk({});
+  coordinator = cluster.elect_coordinator(2);
+  EXPECT_FALSE(publish_job({1, 2}));
+  EXPECT_TRUE(publish_job({0, 1, 2}));
+  EXPECT_TRUE(publish_job({1, 2}));
+  EXPECT_THAT(etcd.jobs, ElementsAre(Key("job")));
+}
+
+TEST_F(AdoptionTest, StoresThatHaveAllRebootedAreAdmittedOnlyTogether) {
+  ASSERT_TRUE(cluster.publish_all(*coordinator));
+  for (SimulatedNode& node : cluster.nodes) node.replace_disk(node.log.content, DiskState::kRebooted);
+  EXPECT_FALSE(publish_job({0, 1}));
+  EXPECT_TRUE(publish_job({0, 1, 2}));
+  EXPECT_TRUE(publish_job({0, 1}));
 }
 
 TEST_F(AdoptionTest, LostPartReturnsAlthoughTheJobHasChangedSince) {

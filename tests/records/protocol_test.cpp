@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <numeric>
 
 #include "records/answer_check.h"
 #include "tests/records/answer_history.h"
@@ -13,7 +14,7 @@
 namespace dfamin {
 namespace {
 
-constexpr int kStepCount = 600;
+constexpr int kStepCount = 700;
 constexpr int kStepsPerEpisode = 50;
 constexpr std::size_t kMaxCoordinatorCount = 2;
 constexpr std::size_t kMaxMessageCount = 40;
@@ -24,8 +25,7 @@ struct WalkOptions {
   NodeId member_count = 3;
   bool loses_etcd_records = true;
   bool changes_members = false;
-  /// Together with losses of etcd, a disk fails only while all other nodes have all records: a node that has
-  /// forgotten an acknowledgment still counts in a majority.
+  /// Together with losses of etcd, at most a minority awaits its admission.
   bool has_disk_faults = false;
 };
 
@@ -68,6 +68,7 @@ class ProtocolWalk {
         coverage_(coverage) {}
 
   void run_steps() {
+    if (draw_below(4) != 0) cluster_.admit_all_stores();
     elect_coordinator();
     // Each walk and each episode has its own weights, which imitates partitions and rare interleavings.
     std::vector<double> weights;
@@ -289,10 +290,16 @@ class ProtocolWalk {
 
   void replace_disk() {
     if (!options_.has_disk_faults) return;
-    if (options_.loses_etcd_records) synchronize_nodes();
+    const NodeId node = draw_node();
+    std::set<NodeId> admitted_nodes = cluster_.list_nodes();
+    std::erase_if(admitted_nodes,
+                  [&](NodeId other) { return other == node || !cluster_.nodes[other].is_admitted(); });
+    if (options_.loses_etcd_records &&
+        !MemberList{.members = cluster_.initial_members}.has_majority(admitted_nodes))
+      return;
     ++coverage_.disk_fault_count;
-    cluster_.nodes[draw_node()].replace_disk(
-        old_disks_.empty() || draw_below(2) == 0 ? StoreContent() : *draw_element(old_disks_));
+    cluster_.nodes[node].replace_disk(old_disks_.empty() || draw_below(2) == 0 ? StoreContent()
+                                                                               : *draw_element(old_disks_));
   }
 
   /// Without faults, a publication completes and reaches every node.
@@ -308,7 +315,8 @@ class ProtocolWalk {
     note_published_state(term.coordinator->publisher);
   }
 
-  /// In a copy of the cluster whose etcd has no job, the disks of a random majority must restore all answers.
+  /// In a copy of the cluster whose etcd has no job, the disks of any admitted majority must restore all
+  /// answers.
   void check_durability() {
     if (etcd_.members.members.empty() || (options_.has_disk_faults && !options_.loses_etcd_records)) return;
     SimulatedCluster copy(options_.node_count, options_.member_count);
@@ -316,8 +324,14 @@ class ProtocolWalk {
     copy.etcd.jobs.clear();
     copy.etcd.tombstones.clear();
     std::set<NodeId> majority;
-    while (!etcd_.members.has_majority(majority)) majority.insert(draw_node());
-    for (const NodeId node : majority) copy.nodes[node].replace_disk(cluster_.nodes[node].log.content);
+    std::vector<NodeId> nodes(options_.node_count);
+    std::iota(nodes.begin(), nodes.end(), 0);
+    std::ranges::shuffle(nodes, cluster_.random);
+    for (const NodeId node : nodes) {
+      if (!etcd_.members.has_majority(majority) && cluster_.nodes[node].is_admitted()) majority.insert(node);
+    }
+    for (const NodeId node : majority)
+      copy.nodes[node].replace_disk(cluster_.nodes[node].log.content, DiskState::kIntact);
     if (!copy.publish_records(*copy.elect_coordinator(), majority, copy.make_scope({})))
       throw ProtocolViolation("a majority does not complete a publication");
     answers_.require_included(copy.etcd);

@@ -24,10 +24,10 @@ bool is_safe(std::string_view disks, std::set<NodeId> previous_members = {}) {
   for (NodeId node = 0; node < disks.size(); ++node) {
     members.members.insert(node);
     if (disks[node] == '-') continue;
-    reports[node] = {.disk = disks[node] == 'i'   ? DiskState::kIntact
-                             : disks[node] == 'b' ? DiskState::kRebooted
-                                                  : DiskState::kReplaced,
-                     .state = {.is_complete = true}};
+    reports[node] = {.state = {.is_complete = true,
+                               .disk = disks[node] == 'i'   ? DiskState::kIntact
+                                       : disks[node] == 'b' ? DiskState::kRebooted
+                                                            : DiskState::kReplaced}};
   }
   return !find_loss_risk(members, reports, make_options());
 }
@@ -52,9 +52,7 @@ class RebuildTest : public testing::Test {
   void run_step(Rebuild& rebuild, const std::set<NodeId>& nodes) {
     std::map<NodeId, StoreReport> reports;
     for (const auto& [node, query] : rebuild.get_queries()) {
-      if (nodes.contains(node))
-        reports[node] =
-            answer_store_query(*cluster_.nodes[node].store, query, incarnations_[node], DiskState::kIntact);
+      if (nodes.contains(node)) reports[node] = answer_store_query(*cluster_.nodes[node].store, query);
     }
     rebuild.finish_step(std::move(reports));
   }
@@ -67,7 +65,6 @@ class RebuildTest : public testing::Test {
   SimulatedCluster cluster_{3, 3};
   const std::set<NodeId> nodes_ = cluster_.list_nodes();
   std::shared_ptr<SimulatedCoordinator> coordinator_ = cluster_.elect_coordinator();
-  std::map<NodeId, std::uint64_t> incarnations_;
 };
 
 TEST_F(RebuildTest, OnlyARebuildThatCanSucceedStopsTheOldEtcd) {
@@ -94,8 +91,30 @@ TEST_F(RebuildTest, OfTwoRebuildsWithOneCounterTheSecondFails) {
 TEST_F(RebuildTest, DoesNotCountAProcessThatStartedAfterThePromise) {
   Rebuild rebuild(nodes_, make_options());
   for (int step = 0; step < 2; ++step) run_step(rebuild, {0, 1});
-  ++incarnations_[1];
+  cluster_.nodes[1].restart_process();
   EXPECT_THROW(finish_rebuild(rebuild, nodes_), RebuildRefusedError);
+}
+
+TEST_F(RebuildTest, StoreThatForgetsItsPromiseCompletesNoOldPublication) {
+  const StoreContent backup = cluster_.nodes[1].log.content;
+  finish_rebuild({nodes_, make_options()}, {0, 1});
+  for (const DiskState disk : {DiskState::kRebooted, DiskState::kReplaced}) {
+    cluster_.nodes[1].replace_disk(backup, disk);
+    EXPECT_FALSE(publish_to({1, 2}));
+    EXPECT_FALSE(publish_to(nodes_));
+  }
+}
+
+TEST_F(RebuildTest, ImportAdmitsOnlyTheStoresThatWereCounted) {
+  for (const NodeId node : {1, 2}) cluster_.nodes[node].replace_disk({});
+  const Generation generation = finish_rebuild({nodes_, make_options(1, true)}, {0, 1}).members.generation;
+  SimulatedEtcd etcd = cluster_.etcd;
+  etcd.generation = generation;
+  etcd.revision += kRevisionsPerGeneration;
+  SimulatedCoordinator coordinator(etcd, {}, cluster_.random);
+  cluster_.nodes[1].restart_process();
+  EXPECT_FALSE(cluster_.publish_records(coordinator, {0, 2}, cluster_.make_scope({})));
+  EXPECT_TRUE(cluster_.publish_records(coordinator, {0, 1}, cluster_.make_scope({})));
 }
 
 TEST_F(RebuildTest, AcceptedLossDropsTheSilentMajority) {

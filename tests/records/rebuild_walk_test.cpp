@@ -1,7 +1,8 @@
 // Seeded random histories of rebuilds. Each generation's etcd keeps serving after it is replaced, and its
 // coordinators never learn of that. Rebuilds run concurrently, and are abandoned at any step. Messages are
-// delayed and lost, the members change, and disks are rebooted, emptied, restored and rolled back. No answer
-// may be older than one before its request, and no end may name output that a later generation has collected.
+// delayed and lost, the members change, etcd loses published jobs, and disks are rebooted, emptied, restored
+// and rolled back. No answer may be older than one before its request, and no end may name output that a
+// later generation has collected.
 #include <gtest/gtest.h>
 
 #include <list>
@@ -13,7 +14,7 @@
 namespace dfamin {
 namespace {
 
-constexpr int kStepCount = 500;
+constexpr int kStepCount = 560;
 constexpr int kStepsPerEpisode = 25;
 constexpr std::size_t kMaxConcurrentCount = 3;  ///< Of terms, and of rebuilds.
 
@@ -29,18 +30,14 @@ struct Coverage {
   int rebuild_count = 0;
   int refusal_count = 0;
   int interruption_count = 0;
+  int loss_count = 0;
   int late_answer_count = 0;  ///< Of a rebuilt etcd, after a disk fault.
 };
 
 struct Machine {
-  std::uint64_t incarnation = 0;
-  DiskState disk = DiskState::kIntact;
-  bool has_forgotten = false;
-  Revision registration_revision = 0;  ///< Of this process, or 0.
+  bool has_forgotten = false;  ///< And has not been admitted since.
+  bool looks_rebooted = false;
   std::vector<StoreContent> backups{StoreContent()};
-  /// The counter of the last rebuild that has counted the node. Nothing in a node enforces this bound yet if
-  /// it forgets that promise: see "Not done" in journal/rebuild.md.
-  std::int64_t min_counter = 0;
 };
 
 struct Term {
@@ -52,7 +49,6 @@ struct Term {
 struct Attempt {
   Rebuild rebuild;
   std::map<NodeId, StoreReport> reports;  ///< Of the present step.
-  int step_count = 0;
 };
 
 struct DelayedCall {
@@ -180,14 +176,9 @@ class RebuildWalk {
   }
 
   void deliver_call(const DelayedCall& delayed) {
-    Machine& machine = machines_[delayed.node];
-    if (delayed.call.request.generation.counter < machine.min_counter && machine.has_forgotten) return;
     delayed.coordinator->publisher.handle_reply(delayed.node, delayed.call.round_number,
                                                 cluster_.deliver_request(delayed.node, delayed.call.request));
-    const Revision published_revision = cluster_.nodes[delayed.node].store->get_published_revision();
-    if (machine.registration_revision == 0 || published_revision < machine.registration_revision) return;
-    machine.disk = DiskState::kIntact;
-    machine.has_forgotten = false;
+    if (cluster_.nodes[delayed.node].is_admitted()) machines_[delayed.node].has_forgotten = false;
   }
 
   void deliver_delayed_call() {
@@ -225,19 +216,16 @@ class RebuildWalk {
       if (job.header.stage == RecordStage::kSealed)
         collection_counters_[job_id] = std::max(collection_counters_[job_id], counter);
       answers_.add_answer(job);
+      published_jobs_[{term.etcd->generation, job_id}] = job.entries;
     }
     coverage_.late_answer_count += counter > 0 && has_lost_disk_ ? 1 : 0;
   }
 
   void register_node() {
     const NodeId node = draw_node();
-    Machine& machine = machines_[node];
     SimulatedEtcd& etcd = *draw_element(terms_)->etcd;
-    if (machine.registration_revision != 0 &&
-        get_generation_counter(machine.registration_revision) >= etcd.generation.counter)
-      return;
-    machine.registration_revision = ++etcd.revision;
-    etcd.cluster_entries[std::to_string(node)] = std::to_string(machine.incarnation);
+    ++etcd.revision;
+    etcd.cluster_entries[std::to_string(node)] = std::to_string(cluster_.nodes[node].incarnation);
   }
 
   Attempt make_attempt() {
@@ -256,15 +244,11 @@ class RebuildWalk {
   void answer_query(Attempt& attempt, NodeId node) {
     const auto query = attempt.rebuild.get_queries().find(node);
     if (query == attempt.rebuild.get_queries().end() || attempt.reports.contains(node)) return;
-    Machine& machine = machines_[node];
-    const StoreReport& report = attempt.reports[node] = decode_message<StoreReport>(encode_message(
-        answer_store_query(*cluster_.nodes[node].store, query->second, machine.incarnation, machine.disk)));
-    if (query->second.kind == StoreQuery::kReport && attempt.step_count > 0)
-      machine.min_counter = std::max(machine.min_counter, report.state.promise.counter);
+    attempt.reports[node] = decode_message<StoreReport>(
+        encode_message(answer_store_query(*cluster_.nodes[node].store, query->second)));
   }
 
   void finish_step(Attempt& attempt) {
-    ++attempt.step_count;
     attempt.rebuild.finish_step(std::exchange(attempt.reports, {}));
     if (!attempt.rebuild.get_result()) return;
     ++coverage_.rebuild_count;
@@ -298,8 +282,7 @@ class RebuildWalk {
     std::size_t undetected_count = 0;
     for (const NodeId node : members) {
       forgotten_count += machines_[node].has_forgotten ? 1 : 0;
-      undetected_count +=
-          machines_[node].has_forgotten && machines_[node].disk == DiskState::kRebooted ? 1 : 0;
+      undetected_count += machines_[node].has_forgotten && machines_[node].looks_rebooted ? 1 : 0;
     }
     return 2 * forgotten_count < members.size() && undetected_count <= options_.max_rollback_count;
   }
@@ -314,23 +297,39 @@ class RebuildWalk {
     const DiskState disk = draw_below(2) == 0 ? DiskState::kRebooted
                            : forgets          ? DiskState::kReplaced
                                               : DiskState::kIntact;
-    machine.disk = forgets ? disk : std::min(machine.disk, disk);  // A snapshot also restores the seal.
+    // A snapshot also restores the seal.
+    const StoreContent content = forgets ? *draw_element(machine.backups) : store_node.log.content;
+    machine.looks_rebooted = std::min(content.state.get_disk_state(), disk) == DiskState::kRebooted;
     machine.has_forgotten |= forgets;
     if (!std::ranges::all_of(member_lists_, std::bind_front(&RebuildWalk::is_within_fault_bounds, this))) {
       machine = previous;
       return;
     }
-    ++machine.incarnation;
-    machine.registration_revision = 0;
     has_lost_disk_ |= forgets;
-    store_node.replace_disk(forgets ? *draw_element(machine.backups) : store_node.log.content);
+    store_node.replace_disk(content, disk);
+  }
+
+  void reboot_all_nodes() {
+    for (SimulatedNode& node : cluster_.nodes) node.replace_disk(node.log.content, DiskState::kRebooted);
+  }
+
+  /// A write that etcd loses before its publication cannot be adopted.
+  void lose_published_job() {
+    SimulatedEtcd& etcd = *draw_element(terms_)->etcd;
+    if (etcd.jobs.empty()) return;
+    const auto job = draw_element(etcd.jobs);
+    const auto published = published_jobs_.find({etcd.generation, job->second.header.id});
+    if (published == published_jobs_.end() || published->second != job->second.entries) return;
+    etcd.jobs.erase(job);
+    ++coverage_.loss_count;
   }
 
   const std::vector<std::pair<double, void (RebuildWalk::*)()>> actions_{
       {15, &RebuildWalk::write_to_etcd},       {60, &RebuildWalk::advance_publication},
       {3, &RebuildWalk::deliver_delayed_call}, {1, &RebuildWalk::elect_coordinator},
       {25, &RebuildWalk::register_node},       {5, &RebuildWalk::begin_rebuild},
-      {50, &RebuildWalk::advance_rebuild},     {6, &RebuildWalk::restart_node}};
+      {50, &RebuildWalk::advance_rebuild},     {6, &RebuildWalk::restart_node},
+      {0.5, &RebuildWalk::reboot_all_nodes},   {3, &RebuildWalk::lose_published_job}};
   const WalkOptions options_;
   SimulatedCluster cluster_;
   std::vector<Machine> machines_;
@@ -344,6 +343,7 @@ class RebuildWalk {
   std::map<std::uint64_t, std::int64_t> end_counters_;  ///< By end ID, the generation that wrote the output.
   std::map<JobId, std::int64_t>
       collection_counters_;  ///< The last generation that has shown the job unfinished.
+  std::map<std::pair<Generation, JobId>, StoredEntries> published_jobs_;
   std::uint64_t link_salt_ = 0;
   int write_count_ = 0;
   bool has_lost_disk_ = false;
@@ -366,6 +366,7 @@ TEST_P(RebuildWalkTest, NoAnswerIsStaleOrLost) {
   EXPECT_GT(coverage.rebuild_count, walk_count * 3 / 2);
   EXPECT_GT(coverage.refusal_count, walk_count / 2);
   EXPECT_GT(coverage.interruption_count, walk_count / 10);
+  EXPECT_GT(coverage.loss_count, walk_count / 4);
   EXPECT_GT(coverage.late_answer_count, 2 * walk_count);
 }
 

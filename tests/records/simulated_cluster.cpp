@@ -20,6 +20,8 @@ void MemoryLog::save_content(const StoreContent& new_content, const RecordChange
   const Bytes bytes = writer.take_bytes();
   ByteReader reader(bytes);
   content.state = read_store_state(reader);
+  content.state.disk = new_content.state.disk;
+  content.state.admitting_generation = new_content.state.admitting_generation;
   while (!reader.get_remaining().empty()) content.records.apply_change(read_record_change(reader));
 }
 
@@ -28,8 +30,10 @@ void MemoryLog::rewrite_content(const StoreContent& new_content) {
   content = new_content;
 }
 
-void SimulatedNode::replace_disk(StoreContent content) {
+void SimulatedNode::replace_disk(StoreContent content, DiskState disk) {
   log.content = std::move(content);
+  log.content.state.disk = std::min(log.content.state.disk, disk);
+  if (disk != DiskState::kIntact) log.content.state.admitting_generation = {};
   restart_process();
 }
 
@@ -43,6 +47,10 @@ std::set<NodeId> SimulatedCluster::list_nodes() const {
   std::set<NodeId> node_ids;
   for (NodeId node = 0; node < nodes.size(); ++node) node_ids.insert(node);
   return node_ids;
+}
+
+void SimulatedCluster::admit_all_stores() {
+  for (SimulatedNode& node : nodes) node.replace_disk({.state = {.is_complete = true}}, DiskState::kIntact);
 }
 
 std::shared_ptr<SimulatedCoordinator> SimulatedCluster::elect_coordinator(std::optional<NodeId> node) {
@@ -63,24 +71,31 @@ PublishReply SimulatedCluster::deliver_request(NodeId node, const PublishRequest
       encode_message(nodes.at(node).store->handle_publication(decode_message<PublishRequest>(encoded))));
 }
 
+void SimulatedCluster::exchange_messages(Publisher& publisher, const std::set<NodeId>& reachable_nodes) {
+  bool has_reply = true;
+  for (int exchange = 0; std::exchange(has_reply, false); ++exchange) {
+    if (exchange == kMaxExchangeCount) throw std::logic_error("the exchange of records does not end");
+    for (const NodeId node : reachable_nodes) {
+      const std::optional<Publisher::Call> call = publisher.make_request(node);
+      if (call) publisher.handle_reply(node, call->round_number, deliver_request(node, call->request));
+      has_reply |= call.has_value();
+    }
+  }
+}
+
 bool SimulatedCluster::publish_records(SimulatedCoordinator& coordinator,
                                        const std::set<NodeId>& reachable_nodes,
                                        const PublicationScope& scope) {
   Publisher& publisher = coordinator.publisher;
   for (int round = 0; round < kMaxRoundCount; ++round) {
     publisher.begin_round(scope);
-    bool has_reply = true;
-    for (int exchange = 0; std::exchange(has_reply, false); ++exchange) {
-      if (exchange == kMaxExchangeCount) throw std::logic_error("the exchange of records does not end");
-      for (const NodeId node : reachable_nodes) {
-        const std::optional<Publisher::Call> call = publisher.make_request(node);
-        if (call) publisher.handle_reply(node, call->round_number, deliver_request(node, call->request));
-        has_reply |= call.has_value();
-      }
-    }
+    exchange_messages(publisher, reachable_nodes);
     if (publisher.needs_new_round()) continue;
     if (!publisher.has_majority()) return false;
-    if (publisher.finish_round()) return true;
+    if (!publisher.finish_round()) continue;
+    if (publisher.has_waiting_store()) continue;
+    exchange_messages(publisher, reachable_nodes);
+    return true;
   }
   throw std::logic_error("the adoption does not end");
 }

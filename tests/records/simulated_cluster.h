@@ -22,11 +22,14 @@ struct MemoryLog : RecordLog {
 
 struct SimulatedNode {
   /// Discards what is not on the disk.
-  void restart_process() { store = std::make_unique<RecordStore>(log); }
-  void replace_disk(StoreContent content);
+  void restart_process() { store = std::make_unique<RecordStore>(log, ++incarnation); }
+  /// `disk` is the verdict of the seal.
+  void replace_disk(StoreContent content, DiskState disk = DiskState::kReplaced);
+  bool is_admitted() const { return log.content.state.is_admitted(); }
 
   MemoryLog log;
-  std::unique_ptr<RecordStore> store = std::make_unique<RecordStore>(log);
+  std::uint64_t incarnation = 1;
+  std::unique_ptr<RecordStore> store = std::make_unique<RecordStore>(log, incarnation);
 };
 
 /// Never learns that its term has ended, except from etcd.
@@ -44,6 +47,8 @@ class SimulatedCluster {
   SimulatedCluster(NodeId node_count, NodeId member_count, std::uint64_t seed = 1);
 
   std::set<NodeId> list_nodes() const;
+  /// Lets a store count although it has missed the first publication.
+  void admit_all_stores();
   /// Starts a term with the records of `node`, or with none.
   std::shared_ptr<SimulatedCoordinator> elect_coordinator(std::optional<NodeId> node = std::nullopt);
   PublicationScope make_scope(std::set<std::string> job_names) const;
@@ -51,8 +56,10 @@ class SimulatedCluster {
   /// Passes one request through its encoding to `node`.
   PublishReply deliver_request(NodeId node, const PublishRequest& request);
 
+  /// Delivers the requests for `reachable_nodes` until there are none.
+  void exchange_messages(Publisher& publisher, const std::set<NodeId>& reachable_nodes);
   /// Runs rounds in which only `reachable_nodes` reply, and all of them do. Returns whether the publication
-  /// has completed.
+  /// has completed, and so has admitted them.
   bool publish_records(SimulatedCoordinator& coordinator, const std::set<NodeId>& reachable_nodes,
                        const PublicationScope& scope);
   /// Likewise with all nodes, and a read of all jobs.

@@ -123,22 +123,4 @@ void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds t
   }
 }
 
-void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout) {
-  const auto deadline = Clock::now() + timeout;
-  const NodeConfig config = directory.load_nodes().begin()->second;
-  Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
-    std::vector<NodeId> rebooted_nodes;
-    for (const VoterReport& report : survey_voters(transport, config)) {
-      if (report.has_leader) return;
-      if (report.disk == DiskState::kRebooted) rebooted_nodes.push_back(report.node_id);
-    }
-    send_member_request(transport, rebooted_nodes, MemberRequest::kConfirmDisk);
-    if (Clock::now() > deadline) {
-      throw UnavailableError(fmt::format(
-          "the cluster has no quorum after {} s; `dfamin cluster status` names the cause", timeout.count()));
-    }
-  }
-}
-
 }  // namespace dfamin

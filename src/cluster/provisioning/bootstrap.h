@@ -19,8 +19,4 @@ void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds t
 /// majority of the nodes of `directory` answer and none knows later voters.
 [[nodiscard]] std::jthread start_voter_confirmation(const ClusterDirectory& directory);
 
-/// Tells the rebooted voters that their disks were not rolled back, and returns when etcd has a quorum.
-/// Throws UnavailableError after `timeout`.
-void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout);
-
 }  // namespace dfamin

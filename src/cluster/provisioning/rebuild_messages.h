@@ -8,6 +8,8 @@ namespace dfamin {
 
 inline constexpr MethodId kRebuildStatusMethod = 220;  ///< Empty request to RebuildStatus.
 inline constexpr MethodId kStartRebuildMethod = 221;   ///< RebuildRequest to an optional RebuildError.
+/// Like kRebuildStatusMethod, and states that no reboot has hidden a rollback of the node's record store.
+inline constexpr MethodId kConfirmDiskMethod = 224;
 
 /// Idempotent, so its sender repeats it until it gets an error or sees a later generation.
 struct RebuildRequest {

@@ -10,6 +10,7 @@
 #include "cluster/provisioning/bootstrap.h"
 #include "cluster/provisioning/rebuild_messages.h"
 #include "config/node_files.h"
+#include "etcd/supervisor/member_requests.h"
 #include "net/rpc.h"
 
 namespace dfamin {
@@ -98,6 +99,26 @@ std::vector<NodeId> recover_cluster(const ClusterDirectory& directory, const Rec
       throw UnavailableError(fmt::format(
           "the rebuild has not ended after {} s; see `dfamin cluster status`, and repeat this command",
           options.timeout.count()));
+    }
+  }
+}
+
+void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout) {
+  const auto deadline = Clock::now() + timeout;
+  Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, node] : directory.load_nodes()) {
+    node_ids.push_back(node_id);
+    transport.set_peer_address(node_id, node.address.get_peer_address());
+  }
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    send_member_request(transport, node_ids, MemberRequest::kConfirmDisk);
+    const Statuses statuses =
+        call_peers<RebuildStatus>(transport, node_ids, kConfirmDiskMethod, {}, kCallTimeout);
+    if (is_published(statuses, find_latest_generation(statuses))) return;
+    if (Clock::now() > deadline) {
+      throw UnavailableError(fmt::format(
+          "the cluster has no quorum after {} s; `dfamin cluster status` names the cause", timeout.count()));
     }
   }
 }

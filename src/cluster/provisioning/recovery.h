@@ -15,6 +15,10 @@ struct RecoveryOptions {
 /// nodes that do not answer. Safe to interrupt, to repeat and to run concurrently. Throws UnavailableError.
 std::vector<NodeId> recover_cluster(const ClusterDirectory& directory, const RecoveryOptions& options);
 
+/// Tells the rebooted nodes that their disks were not rolled back, and returns when most nodes have a
+/// publication. Throws UnavailableError after `timeout`.
+void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout);
+
 /// Makes the node rebuild etcd at its next start, even if too few others answer to rule out a loss. Throws
 /// InvalidInputError if the node runs, or has no records.
 void request_rebuild_at_start(const NodeConfig& config);

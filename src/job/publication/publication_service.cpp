@@ -83,7 +83,7 @@ Clock::time_point PublicationService::run_due_publication() {
   term_->exchange_messages();
   const Clock::time_point now = Clock::now();
   const bool is_periodic = now >= next_periodic_time_;
-  const bool has_new_placement = !has_failed_ && term_->has_new_placement();
+  const bool is_awaited = !has_failed_ && term_->is_publication_awaited();
   if (!is_periodic && now < next_demand_time_) return std::min(next_demand_time_, next_periodic_time_);
   std::vector<Waiter> waiters = take_waiters();
   std::erase_if(waiters, [&](const Waiter& waiter) {
@@ -91,7 +91,7 @@ Clock::time_point PublicationService::run_due_publication() {
     waiter.responder.send_error("the coordinator has changed");
     return true;
   });
-  if (!is_periodic && waiters.empty() && !has_new_placement) return next_periodic_time_;
+  if (!is_periodic && waiters.empty() && !is_awaited) return next_periodic_time_;
   if (is_periodic) next_periodic_time_ = now + kPeriodicInterval;
   next_demand_time_ = now + kDemandIntervalPerMember * static_cast<int>(term_->get_member_count());
   has_failed_ = true;

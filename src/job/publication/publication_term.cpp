@@ -97,7 +97,8 @@ void PublicationTerm::publish_records(std::span<const PublicationDemand> demands
   throw UnavailableError(fmt::format("etcd still lacks records after {} rounds of adoption", kMaxRoundCount));
 }
 
-bool PublicationTerm::has_new_placement() const {
+bool PublicationTerm::is_publication_awaited() const {
+  if (publisher_.has_waiting_store()) return true;
   const auto mirror = node_.membership.get_mirror();
   const auto entry = mirror->get_entries().find(kPlacementKey);
   return entry != mirror->get_entries().end() && entry->second.mod_revision > publisher_.get_read_revision();
@@ -182,7 +183,8 @@ bool PublicationTerm::advance_members() {
 std::string PublicationTerm::describe_missing_majority() const {
   const std::set<NodeId> members = publisher_.list_members();
   std::vector<NodeId> missing_members;
-  std::ranges::set_difference(members, publisher_.list_acknowledged_nodes(),
+  const std::set<NodeId> acknowledged_nodes = publisher_.list_acknowledged_nodes();
+  std::ranges::set_difference(members, publisher_.select_admitted_nodes(acknowledged_nodes),
                               std::back_inserter(missing_members));
   const std::size_t named_count = std::min(missing_members.size(), kMaxNamedCount);
   std::string message =
@@ -195,6 +197,12 @@ std::string PublicationTerm::describe_missing_majority() const {
   for (const NodeId node : missing_members) {
     if (refusals.contains(node))
       return fmt::format("{} (node {}: {})", message, node, describe_refusal(refusals.at(node)));
+  }
+  for (const NodeId node : missing_members) {
+    if (acknowledged_nodes.contains(node))
+      return fmt::format(
+          "{} (node {}: it was rebooted, restored or emptied, so it may have forgotten records)", message,
+          node);
   }
   for (const NodeId node : missing_members) {
     if (errors.contains(node)) return fmt::format("{} (node {}: {})", message, node, errors.at(node));

@@ -29,8 +29,8 @@ class PublicationTerm {
   /// Advances the member list. Returns whether the next publication should follow at once.
   bool advance_members();
 
-  /// Whether the placement log has changed since the last read. The nodes wait for its publication.
-  bool has_new_placement() const;
+  /// Whether nodes wait for a publication: of a placement log that has changed, or to be admitted.
+  bool is_publication_awaited() const;
 
   /// Lets the nodes outside the majority catch up. Does not block.
   void exchange_messages();
