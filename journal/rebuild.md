@@ -84,6 +84,4 @@ jobs, and 9.4 to 10.0 s after 1,000 submissions and 100 deletions, with all data
 
 - A second etcd member still confirms every read, not only the writes and the publication's read. Only statuses are checked against a publication, so a
   damaged member could otherwise falsify a list of jobs, parts or symbol names. Watch events are no longer confirmed.
-- The rebuild does not start by itself. The start gate and `raise_raft_term` stay until it does.
-- A node that has forgotten its promise still acknowledges publications. If it forgets after a rebuild has counted it, the old etcd could
-  complete one, provided that it still has a quorum and that none of its voters has heard of the new one.
+- The automatic start and the admission of stores came later: see [automatic-rebuild.md](automatic-rebuild.md).

@@ -204,6 +204,11 @@ void add_node(const ClusterArguments& arguments) {
   if (is_local && settings.memory_limit_bytes == 0) settings.memory_limit_bytes = newest.memory_limit_bytes;
   const NodeId node_id = ClusterAdmin(directory).add_node(host, settings);
   lock.reset();
+  if (!await_stored_addition(directory, node_id))
+    fmt::print(stderr,
+               "Most members have yet to store the addition. If etcd is lost first, job commands fail until "
+               "node {} runs.\n",
+               node_id);
   const std::string node_directory = directory.get_node_directory(node_id);
   if (is_local) {
     start_nodes(directory, {{node_id, load_node_config(directory.get_node_config_file(node_id))}}, arguments);

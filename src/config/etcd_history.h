@@ -13,12 +13,13 @@ struct EtcdHistory {
   /// False until the first member list is written. Until then, only etcd has the jobs of an earlier release.
   bool has_stored_records() const { return generation.nonce != 0 || member_changes.count > 0; }
 
-  /// Whether this history equals or continues `other`. A rebuild continues all earlier generations.
+  /// Whether this history equals or continues `other`.
   bool contains(const EtcdHistory& other) const {
     // The survivor of an abandoned recovery of release 0.4.0 has a higher counter.
     if (other.has_stored_records() && !has_stored_records()) return false;
-    return generation == other.generation ? member_changes.contains(other.member_changes)
-                                          : generation > other.generation;
+    if (generation == other.generation) return member_changes.contains(other.member_changes);
+    return generation > other.generation &&
+           (generation.nonce == 0 || member_changes.continues(other.generation, other.member_changes));
   }
 
   /// Whether a node that has seen `seen_revision`, or none for 0, may use an etcd of this history. A recovery
@@ -32,7 +33,6 @@ struct EtcdHistory {
   bool operator==(const EtcdHistory&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Generation, counter, nonce)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdHistory, generation, member_changes)
 
 }  // namespace dfamin

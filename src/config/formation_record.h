@@ -27,7 +27,7 @@ struct VoterList {
     if (!other.history.has_stored_records() && history.generation.nonce == 0 && revision < other.revision)
       return false;
     return get_full_history().may_follow(other.revision) && history.contains(other.history) &&
-           (history != other.history || revision > other.revision);
+           (!other.history.contains(history) || revision > other.revision);
   }
 };
 

@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "config/generation.h"
+
 namespace dfamin {
 
 struct MemberChanges {
@@ -14,6 +16,9 @@ struct MemberChanges {
 
   std::uint64_t count = 0;
   std::vector<std::uint64_t> ids;  ///< Random. Of the latest changes, oldest first.
+  std::uint64_t next_id = 0;       ///< Of the change that has begun, or 0.
+  /// That of the operator's latest rebuild, which has overruled the changes of all earlier generations.
+  Generation settled_generation;
 
   void add_change(std::uint64_t id) {
     ++count;
@@ -30,10 +35,24 @@ struct MemberChanges {
            std::ranges::count(ids, other.ids.back()) > 0;
   }
 
+  /// Like `contains`, but the change that has begun counts too.
+  bool has_seen(const MemberChanges& other) const {
+    MemberChanges seen_changes = *this;
+    if (next_id != 0) seen_changes.add_change(next_id);
+    return seen_changes.contains(other);
+  }
+
+  /// Requires that these changes are of a later generation than `other_generation`. False if the nodes have
+  /// rebuilt a fork by themselves: any other rebuild has seen every completed change.
+  bool continues(const Generation& other_generation, const MemberChanges& other) const {
+    return other_generation < settled_generation || has_seen(other);
+  }
+
   bool operator==(const MemberChanges&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberChanges, count, ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Generation, counter, nonce)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberChanges, count, ids, next_id, settled_generation)
 
 /// The etcd key whose JSON value is the MemberChanges.
 inline constexpr const char* kMemberChangesKey = "mirrored/cluster/v1/member-changes";

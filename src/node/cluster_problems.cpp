@@ -100,7 +100,9 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
       "jobs are stalled.",
       voter_count > 0 ? fmt::format(" (at least {} of {})", voter_count / 2 + 1, voter_count) : "")});
   add_damage_problem(problems, nodes, reports);
-  const std::string last_remedy = "rebuild etcd: `dfamin cluster recover --directory DIRECTORY`.";
+  const std::string last_remedy =
+      "a majority of the members rebuilds etcd within a minute. If it does not, `dfamin cluster recover "
+      "--directory DIRECTORY` names the cause.";
   add_node_problem(
       problems, nodes, "Silent voters",
       "Start or reconnect them, and the jobs resume by themselves. If they cannot return, " + last_remedy,
@@ -126,11 +128,11 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
         return is_voter(node) && is_empty(node);
       });
   add_node_problem(problems, nodes, "Restored voters",
-                   "Their data may be out of date, so they wait until more voters answer.",
+                   "Their data may be out of date, so they wait until more nodes answer.",
                    match_stopped(DiskState::kReplaced));
   add_node_problem(
       problems, nodes, "Rebooted voters",
-      "They wait for the silent voters, because a reboot can hide the rollback of a disk to a snapshot. "
+      "They wait for the silent nodes, because a reboot can hide the rollback of a disk to a snapshot. "
       "If no disk was rolled back, this loses nothing: `dfamin cluster resume --directory DIRECTORY "
       "--no-disk-rollback`.",
       match_stopped(DiskState::kRebooted));

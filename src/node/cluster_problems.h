@@ -2,7 +2,7 @@
 // array of that status.
 #pragma once
 
-#include "etcd/supervisor/start_gate.h"
+#include "etcd/supervisor/voter_report.h"
 #include "job/records/job_mirror.h"
 #include "node/audit_record.h"
 

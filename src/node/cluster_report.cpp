@@ -3,6 +3,7 @@
 #include "etcd/client/etcd_admin.h"
 #include "etcd/supervisor/local_member.h"
 #include "node/cluster_problems.h"
+#include "node/discarded_database.h"
 #include "node/redundancy_problems.h"
 
 namespace dfamin {
@@ -135,14 +136,15 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   const std::vector<VoterReport> reports = fetch_reports(context, view, statuses);
   json problems =
       is_connected ? list_node_problems(nodes, reports, view.version) : list_quorum_problems(nodes, reports);
-  add_fork_problem(problems, context.membership.list_diverged_voters(),
+  add_fork_problem(problems, context.membership.get_diverged_voters().addresses,
                    context.membership.get_history().has_stored_records());
   json unreadable_jobs =
       is_connected ? list_unreadable_jobs(*context.mirror.get_snapshot(), audit, problems) : json();
   if (is_connected)
     std::copy(redundancy_problems.begin(), redundancy_problems.end(), std::back_inserter(problems));
-  if (const auto problem = find_voter_concentration(view); problem && is_connected)
-    problems.push_back(*problem);
+  if (is_connected)
+    std::ranges::copy(list_unrescued_job_problems(*context.membership.get_mirror()),
+                      std::back_inserter(problems));
   if (is_connected) add_unrecorded_job_problem(problems, context.etcd, statuses);
   if (is_connected) add_token_problem(problems, nodes, statuses, context.config.address.id);
   return {{"connected", is_connected},

@@ -9,6 +9,8 @@
 namespace dfamin {
 namespace {
 
+constexpr const char* kProblemPrefix = "mirrored/unrescued-jobs/";
+
 /// Returns none if the file is damaged.
 DatabaseContent read_discarded_heads(const std::filesystem::path& path) try {
   // Such a database has been through a recovery of a later release, and its revisions are not the job IDs.
@@ -31,7 +33,9 @@ bool locates_discarded_jobs(const std::filesystem::path& path, const PlacementRe
 
 bool DiscardedDatabase::needs_rebuild(RecordStore& store) {
   constexpr std::chrono::minutes kRetryInterval{1};
-  if (Clock::now() < next_check_time_ || !std::filesystem::exists(path_)) return false;
+  const bool has_file = std::filesystem::exists(path_);
+  if (!has_file) problem_.clear();
+  if (Clock::now() < next_check_time_ || !has_file) return false;
   next_check_time_ = Clock::now() + kRetryInterval;
   std::vector<StoredJob> heads;
   const PlacementRecord placement = store.read_content([&](const StoreContent& content) {
@@ -47,12 +51,22 @@ bool DiscardedDatabase::needs_rebuild(RecordStore& store) {
     std::filesystem::remove(path_);
     next_check_time_ = {};
   } else {
-    spdlog::error(
-        "event=jobs_not_rescued: only {} has the jobs {}, but it is damaged, or the cluster has other IDs or "
-        "another placement log; submit them again unless they were deleted, and delete that file",
-        path_.string(), join_names(std::move(lost_names)));
+    problem_ = fmt::format(
+        "Only {} on node {} has the jobs {}, but it is damaged, or the cluster has other IDs or another "
+        "placement log. Submit them again unless they were deleted, and delete that file.",
+        path_.string(), node_id_, join_names(std::move(lost_names)));
+    spdlog::error("event=jobs_not_rescued: {}", problem_);
   }
   return false;
+}
+
+void DiscardedDatabase::announce_problem(Membership& membership) const {
+  const std::string key = kProblemPrefix + std::to_string(node_id_);
+  const auto mirror = membership.get_mirror();
+  const auto entry = mirror->get_entries().find(key);
+  if (problem_ == (entry == mirror->get_entries().end() ? "" : entry->second.value)) return;
+  membership.get_etcd().commit_transaction(
+      {.on_success = {problem_.empty() ? make_delete(key) : make_put(key, problem_)}});
 }
 
 void DiscardedDatabase::rescue_jobs(RebuiltRecords& records) const {
@@ -78,6 +92,14 @@ std::vector<StoredJob> DiscardedDatabase::select_jobs(std::span<const StoredJob>
   if (exclusive.jobs.empty() || locates_discarded_jobs(path_, placement)) return std::move(exclusive.jobs);
   for (const StoredJob& job : exclusive.jobs) lost_names.push_back(job.header.name);
   return {};
+}
+
+std::vector<std::string> list_unrescued_job_problems(const MirrorSnapshot& mirror) {
+  std::vector<std::string> problems;
+  for (const auto& [key, entry] : mirror.get_entries()) {
+    if (key.starts_with(kProblemPrefix)) problems.push_back(entry.value);
+  }
+  return problems;
 }
 
 }  // namespace dfamin

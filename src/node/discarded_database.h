@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/membership/membership.h"
 #include "config/node_files.h"
 #include "node/job_rescue.h"
 #include "records/record_store.h"
@@ -10,11 +11,15 @@ namespace dfamin {
 /// cluster has all its accepted jobs. Calls must not overlap.
 class DiscardedDatabase {
  public:
-  explicit DiscardedDatabase(const NodeConfig& config) : path_(NodeFiles(config).discarded_database) {}
+  explicit DiscardedDatabase(const NodeConfig& config)
+      : node_id_(config.address.id), path_(NodeFiles(config).discarded_database) {}
 
   /// Requires that `store` has a current publication. Returns whether a rebuild would rescue jobs, and
   /// deletes the file if it has no exclusive ones.
   bool needs_rebuild(RecordStore& store);
+
+  /// Tells the other nodes the jobs that needs_rebuild could not rescue. Throws UnavailableError.
+  void announce_problem(Membership& membership) const;
 
   void rescue_jobs(RebuiltRecords& records) const;
 
@@ -24,8 +29,13 @@ class DiscardedDatabase {
                                      const PlacementRecord& placement,
                                      std::vector<std::string>& lost_names) const;
 
+  const NodeId node_id_;
   const std::filesystem::path path_;
+  std::string problem_;
   Clock::time_point next_check_time_;
 };
+
+/// Returns what the nodes have announced.
+std::vector<std::string> list_unrescued_job_problems(const MirrorSnapshot& mirror);
 
 }  // namespace dfamin

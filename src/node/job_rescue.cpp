@@ -72,11 +72,13 @@ ExclusiveJobs find_exclusive_jobs(const DatabaseContent& heads, std::span<const 
     const auto is_same_and_accepted = [&](const JobIdentity& other) {
       return other.created_at == own.created_at && other.is_accepted;
     };
+    // The tombstone is that of another upload if the cluster has this job under another ID.
+    const bool has_tombstone = same_id != identities.end() && !same_id->created_at;
     if (std::ranges::any_of(identities, is_same_and_accepted) ||
-        (same_id != identities.end() && !same_id->created_at) ||
+        (has_tombstone && same_job == identities.end()) ||
         (same_job == identities.end() && std::cmp_greater(divergence, job.header.revision)))
       continue;
-    if (heads.is_damaged || (same_id != identities.end() && same_id->is_accepted)) {
+    if (heads.is_damaged || has_tombstone || (same_id != identities.end() && same_id->is_accepted)) {
       exclusive.unrescued_names.push_back(job.header.name);
     } else {
       exclusive.jobs.push_back(job);

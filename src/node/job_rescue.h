@@ -11,8 +11,8 @@ namespace dfamin {
 struct ExclusiveJobs {
   /// With only their heads. The cluster's records lack them, or have them only as unfinished uploads.
   std::vector<StoredJob> jobs;
-  /// The names of further such jobs, whose ID the cluster uses for another accepted job. All of them if the
-  /// database is damaged: a lagging one then looks diverged, and a job may lack keys.
+  /// The names of further such jobs, whose ID the cluster uses for another accepted job or a deleted one. All
+  /// of them if the database is damaged: a lagging one then looks diverged, and a job may lack keys.
   std::vector<std::string> unrescued_names;
 };
 

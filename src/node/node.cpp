@@ -13,7 +13,7 @@ Node::Node(NodeConfig config)
     : config_(std::move(config)),
       transport_(make_transport_options(config_)),
       groups_(transport_),
-      membership_(config_, transport_),
+      membership_(config_, transport_, [this] { return record_store_.get_activity().has_records; }),
       placement_register_(membership_, write_barrier_),
       storage_(make_storage_options(config_), transport_, placement_register_),
       view_subscription_(membership_.subscribe_to_view([this](const ClusterView& view) {
@@ -69,7 +69,9 @@ bool Node::is_healthy() const {
 
 void Node::collect_garbage() {
   // A new coordinator that most members do not answer must get as far as to resign.
-  if (record_store_.get_published_revision() > 0) write_barrier_.record_publication();
+  if (const std::uint64_t count = record_store_.get_activity().completion_count;
+      std::exchange(completion_count_, count) != count && record_store_.get_published_revision() > 0)
+    write_barrier_.record_publication();
   const std::uint64_t end_count = record_store_.get_published_end_count();
   if (std::exchange(collected_end_count_, end_count) == end_count) return;
   EndedJobs ended_jobs;

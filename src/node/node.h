@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/random/random.h>
+
 #include "job/publication/member_service.h"
 #include "job/publication/publication_service.h"
 #include "job/scheduler/scheduler.h"
@@ -45,14 +47,14 @@ class Node {
   const NodeConfig config_;
   Transport transport_;
   GroupRegistry groups_;
-  Membership membership_;
   RecordFile record_file_{config_.data_directory / "records"};
   SealedRecordLog record_log_{config_, record_file_};
-  RecordStore record_store_{record_log_, membership_.get_incarnation()};
+  RecordStore record_store_{record_log_, absl::BitGen()() | 1};
+  Membership membership_;
   RebuildService rebuild_service_{config_, transport_, membership_, record_store_};
   MemberService member_service_{transport_, record_store_};
   PeerConnector connector_{config_, transport_, membership_};
-  WriteBarrier write_barrier_{transport_, membership_};
+  WriteBarrier write_barrier_{config_, transport_, membership_};
   EtcdPlacementRegister placement_register_;
   StorageService storage_;
   Subscription view_subscription_;
@@ -68,6 +70,7 @@ class Node {
   SegmentCollector segment_collector_{context_, publications_};
   DiskMonitor disk_monitor_{context_, status_poller_};
   std::uint64_t collected_end_count_ = 0;  ///< Only `garbage_collection_` uses it.
+  std::uint64_t completion_count_ = 0;     ///< Likewise.
   PeriodicTask garbage_collection_;
   UploadExpiry upload_expiry_{context_, publications_};
   PeriodicTask maintenance_;

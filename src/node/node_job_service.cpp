@@ -304,7 +304,7 @@ class NodeJobService : public JobService {
           fmt::format("this node is on standby: it has version {}, and the cluster has version {}",
                       node_.config.program_version, view->version));
     }
-    write_barrier_.await_first_publication();
+    write_barrier_.await_recent_publication();
   }
 
   /// A transfer would otherwise hold its client until the timeout of storage, although other nodes can serve

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "cluster/membership/records.h"
+#include "cluster/membership/stored_cluster_keys.h"
 #include "cluster/provisioning/recovery.h"
 #include "node/rebuild_import.h"
 #include "storage/loss_model.h"
@@ -14,10 +15,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr MethodId kStoreQueryMethod = 222;
 constexpr MethodId kListAddressesMethod = 223;  ///< Known node IDs to the addresses of the others.
 
-constexpr auto kRescueCheckInterval = 500ms;
+constexpr auto kCheckInterval = 500ms;
 constexpr auto kReportCallTimeout = 3s;
 constexpr auto kPageCallTimeout = 30s;
 constexpr int kMaxRetryPauseMilliseconds = 1000;
@@ -25,15 +25,16 @@ constexpr int kMaxInterruptionCount = 10;
 /// The operator starts the other nodes after this one.
 constexpr auto kStartWaitTime = 20s;
 
-NodeId find_highest_node_id(const NodeConfig& config, RecordStore& store) {
-  return store.read_content([&](const StoreContent& content) {
-    auto highest_id = static_cast<NodeId>(std::max<std::size_t>(config.initial_hosts.size(), 1) - 1);
+void set_highest_node_ids(const NodeConfig& config, RecordStore& store, StoreReport& report) {
+  store.read_content([&](const StoreContent& content) {
+    report.highest_node_id = static_cast<NodeId>(std::max<std::size_t>(config.initial_hosts.size(), 1) - 1);
     for (const auto& [key, value] : content.records.get_cluster_record().entries) {
       if (key == kVersionKey) continue;  // It has kPendingPrefix.
-      if (key.starts_with(kNodePrefix) || key.starts_with(kPendingPrefix) || key.starts_with(kRemovedPrefix))
-        highest_id = std::max(highest_id, parse_node_key(key));
+      const bool has_started = key.starts_with(kNodePrefix) || key.starts_with(kRemovedPrefix);
+      if (has_started) report.highest_started_id = std::max(report.highest_started_id, parse_node_key(key));
+      if (has_started || key.starts_with(kPendingPrefix))
+        report.highest_node_id = std::max(report.highest_node_id, parse_node_key(key));
     }
-    return highest_id;
   });
 }
 
@@ -46,13 +47,16 @@ RebuildService::RebuildService(const NodeConfig& config, Transport& transport, M
       membership_(membership),
       store_(store),
       discarded_database_(config),
-      rebuild_task_("rebuilding etcd", kRescueCheckInterval, [this] {
+      trigger_(config, transport, membership, store),
+      rebuild_task_("rebuilding etcd", kCheckInterval, [this] {
         run_requested_rebuild();
+        if (const std::optional<RebuildRequest> request = trigger_.find_due_rebuild())
+          request_rebuild(*request);
         request_rescue_if_needed();
       }) {
   serve_store_calls<StoreQuery>(kStoreQueryMethod, [this](const StoreQuery& query) {
     StoreReport report = answer_store_query(store_, query);
-    report.highest_node_id = find_highest_node_id(config_, store_);
+    set_highest_node_ids(config_, store_, report);
     return report;
   });
   serve_store_calls<std::set<NodeId>>(kListAddressesMethod,
@@ -127,18 +131,17 @@ RebuildStatus RebuildService::get_status() {
 
 std::vector<NodeAddress> RebuildService::list_stored_addresses(const std::set<NodeId>& excluded_nodes) {
   return store_.read_content([&](const StoreContent& content) {
-    std::vector<NodeAddress> addresses;
-    for (const auto& [key, value] : content.records.get_cluster_record().entries) {
-      if (key.starts_with(kNodePrefix) && !excluded_nodes.contains(parse_node_key(key)))
-        addresses.push_back(nlohmann::json::parse(value).get<NodeInfo>().address);
-    }
+    std::vector<NodeAddress> addresses = list_node_addresses(content.records.get_cluster_record().entries);
+    std::erase_if(addresses, [&](const NodeAddress& address) { return excluded_nodes.contains(address.id); });
     return addresses;
   });
 }
 
 void RebuildService::request_rescue_if_needed() {
-  if (!has_current_publication() || !discarded_database_.needs_rebuild(store_)) return;
-  request_rebuild({.id = absl::BitGen()(), .generation = membership_.get_history().generation});
+  if (!membership_.is_connected() || !has_current_publication()) return;
+  if (!discarded_database_.needs_rebuild(store_)) return discarded_database_.announce_problem(membership_);
+  request_rebuild(
+      {.id = absl::BitGen()(), .generation = membership_.get_history().generation, .is_automatic = true});
 }
 
 void RebuildService::run_requested_rebuild() {
@@ -147,15 +150,17 @@ void RebuildService::run_requested_rebuild() {
   lock.unlock();
   if (!request) return;
   std::optional<RebuildError> failure;
+  trigger_.record_rebuild_start();
   try {
     run_rebuild(*request);
   } catch (const std::exception& error) {
     spdlog::error("event=rebuild_failed: {}", error.what());
     failure = {error.what(), dynamic_cast<const RebuildRefusedError*>(&error) == nullptr};
+    trigger_.record_rebuild_failure(failure->is_local);
   }
   if (is_fulfilled(*request) || failure) clear_rebuild_request(config_);
   lock.lock();
-  if (failure) errors_[request->id] = *failure;
+  if (failure && !request->is_automatic) errors_[request->id] = *failure;
   request_.reset();
 }
 
@@ -188,7 +193,7 @@ std::optional<RebuiltRecords> RebuildService::collect_records(const RebuildReque
     try {
       nodes = find_nodes(request);
       return run_attempt(
-          nodes,
+          request, nodes,
           {.min_counter =
                std::max(request.generation, membership_.get_latest_voters().history.generation).counter,
            .nonce = absl::Uniform<std::uint64_t>(random, 1, std::numeric_limits<std::uint64_t>::max()),
@@ -196,7 +201,8 @@ std::optional<RebuiltRecords> RebuildService::collect_records(const RebuildReque
                [&](std::size_t member_count) {
                  return request.no_disk_rollback ? 0 : storage::count_tolerated_losses(member_count);
                },
-           .accepts_data_loss = request.accepts_data_loss && is_last_attempt});
+           .accepts_data_loss = request.accepts_data_loss && is_last_attempt,
+           .is_automatic = request.is_automatic});
     } catch (const RebuildRefusedError&) {
       if (is_last_attempt) throw;
     } catch (const UnavailableError& error) {
@@ -222,7 +228,7 @@ std::set<NodeId> RebuildService::find_nodes(const RebuildRequest& request) {
     for (const NodeAddress& address : std::exchange(addresses, {})) {
       if (!nodes.insert(address.id).second) continue;
       transport_.set_peer_address(address.id, address.get_peer_address());
-      new_nodes.push_back(address.id);
+      if (!request.silent_nodes.contains(address.id)) new_nodes.push_back(address.id);
     }
     for (const auto& [node, reply] : call_peers<std::vector<NodeAddress>>(
              transport_, new_nodes, kListAddressesMethod, encode_message(nodes), kReportCallTimeout))
@@ -231,12 +237,14 @@ std::set<NodeId> RebuildService::find_nodes(const RebuildRequest& request) {
   return nodes;
 }
 
-RebuiltRecords RebuildService::run_attempt(const std::set<NodeId>& nodes, RebuildOptions options) {
+RebuiltRecords RebuildService::run_attempt(const RebuildRequest& request, const std::set<NodeId>& nodes,
+                                           RebuildOptions options) {
   Rebuild rebuild(nodes, std::move(options));
   while (!rebuild.get_result()) {
     if (stop_source_.stop_requested()) throw UnavailableError("the node is shutting down");
     std::map<NodeId, std::future<Bytes>> calls;
     for (const auto& [node, query] : rebuild.get_queries()) {
+      if (request.silent_nodes.contains(node)) continue;
       const bool is_page = query.kind == StoreQuery::kClusterRecords || query.kind == StoreQuery::kJobs;
       calls[node] =
           transport_.call_method(node, is_page ? Lane::kBulk : Lane::kControl, kStoreQueryMethod,

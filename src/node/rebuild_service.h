@@ -6,13 +6,14 @@
 #include "cluster/membership/membership.h"
 #include "cluster/provisioning/rebuild_messages.h"
 #include "node/discarded_database.h"
+#include "node/rebuild_trigger.h"
 #include "records/rebuild.h"
 
 namespace dfamin {
 
 /// Answers the queries of any node's Rebuild from this node's store, and runs the rebuilds that are requested
-/// of this node or that its DiscardedDatabase needs. A rebuild ends with Membership::needs_restart on all
-/// nodes.
+/// of this node, or that its RebuildTrigger or its DiscardedDatabase needs. A rebuild ends with
+/// Membership::needs_restart on all nodes.
 class RebuildService {
  public:
   RebuildService(const NodeConfig& config, Transport& transport, Membership& membership, RecordStore& store);
@@ -35,13 +36,15 @@ class RebuildService {
   void run_rebuild(const RebuildRequest& request);
   std::optional<RebuiltRecords> collect_records(const RebuildRequest& request, std::set<NodeId>& nodes);
   std::set<NodeId> find_nodes(const RebuildRequest& request);
-  RebuiltRecords run_attempt(const std::set<NodeId>& nodes, RebuildOptions options);
+  RebuiltRecords run_attempt(const RebuildRequest& request, const std::set<NodeId>& nodes,
+                             RebuildOptions options);
 
   const NodeConfig& config_;
   Transport& transport_;
   Membership& membership_;
   RecordStore& store_;
   DiscardedDatabase discarded_database_;  // Only `rebuild_task_` uses it.
+  RebuildTrigger trigger_;
   std::stop_source stop_source_;
   std::mutex mutex_;  // Guards the next two members.
   std::optional<RebuildRequest> request_;

@@ -1,7 +1,6 @@
 #include "node/redundancy_problems.h"
 
 #include "node/name_list.h"
-#include "storage/loss_model.h"
 
 namespace dfamin {
 namespace {
@@ -51,26 +50,6 @@ std::vector<std::string> list_redundancy_problems(const ClusterView& view,
     causes.emplace_back("the jobs have not been audited since the last fault");
   for (std::string& cause : causes) cause = fmt::format("Not fully redundant: {}.", cause);
   return causes;
-}
-
-std::optional<std::string> find_voter_concentration(const ClusterView& view) {
-  storage::Topology members;
-  std::vector<NodeId> voter_ids;
-  for (const auto& [node_id, node] : view.nodes) {
-    if (!node.is_member()) continue;
-    members[node_id] = storage::make_failure_domains(node.zone, node.address.host);
-    if (node.voter) voter_ids.push_back(node_id);
-  }
-  if (members.size() <= storage::kMaxSmallClusterSize || view.get_healthy_node_ids().size() == members.size())
-    return std::nullopt;
-  const storage::LossModel::Loss loss =
-      storage::LossModel(members, {}, storage::StripeLayout::kByLossModel).find_worst_loss(voter_ids);
-  if (loss.fragment_count <= (voter_ids.size() - 1) / 2) return std::nullopt;
-  return fmt::format(
-      "Concentrated voters: {} of the {} are in one zone or adjacent third, whose loss would end the quorum. "
-      "Start "
-      "or replace the nodes that are down before you take down more.",
-      loss.fragment_count, voter_ids.size());
 }
 
 }  // namespace dfamin

@@ -9,8 +9,4 @@ std::vector<std::string> list_redundancy_problems(const ClusterView& view,
                                                   const std::map<NodeId, NodeStatus>& statuses,
                                                   const AuditRecord& audit, const JobSnapshot& snapshot);
 
-/// Returns a sentence if a tolerated loss would take most voters of a large cluster. That cannot be avoided
-/// while a third of it is down.
-std::optional<std::string> find_voter_concentration(const ClusterView& view);
-
 }  // namespace dfamin

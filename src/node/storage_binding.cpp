@@ -26,7 +26,7 @@ PlacementRegister::Snapshot EtcdPlacementRegister::load_value() {
 }
 
 bool EtcdPlacementRegister::compare_and_swap(std::int64_t expected_version, const std::string& value) {
-  write_barrier_.await_first_publication();
+  write_barrier_.await_recent_publication();
   if (expected_version == kUnpublishedVersion ||
       !membership_.get_etcd()
            .commit_transaction(

@@ -397,10 +397,10 @@ bool Publisher::change_members(std::set<NodeId> members) {
                 [&](NodeId node) { return !list.members.contains(node) && !admitted_nodes.contains(node); });
   if (list.is_changing()) {
     list.previous_members.clear();
-    list.changes.add_change(std::exchange(list.next_change_id, 0));
+    list.changes.add_change(std::exchange(list.changes.next_id, 0));
   } else if (members != list.members && MemberList{.members = members}.has_majority(admitted_nodes)) {
     list.previous_members = std::exchange(list.members, members);
-    list.next_change_id = draw_id_();
+    list.changes.next_id = draw_id_();
   } else {
     return false;
   }

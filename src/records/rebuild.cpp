@@ -92,12 +92,20 @@ std::optional<std::string> find_list_risk(const std::set<NodeId>& members, const
                      fmt::join(doubtful.silent_nodes, ", "), doubtful.describe_disks());
 }
 
+std::vector<NodeId> list_silent_nodes_after(NodeId highest_id, const std::set<NodeId>& nodes,
+                                            const Reports& reports) {
+  std::vector<NodeId> silent_nodes;
+  std::copy_if(nodes.upper_bound(highest_id), nodes.end(), std::back_inserter(silent_nodes),
+               [&](NodeId node) { return !reports.contains(node); });
+  return silent_nodes;
+}
+
 /// `members` is outdated if most of them have returned to before a growth. The later nodes have higher IDs.
 std::optional<std::string> find_growth_risk(const std::set<NodeId>& members, const std::set<NodeId>& nodes,
                                             const Reports& reports, const RebuildOptions& options) {
-  std::vector<NodeId> later_nodes;
-  std::copy_if(nodes.upper_bound(*members.rbegin()), nodes.end(), std::back_inserter(later_nodes),
-               [&](NodeId node) { return !reports.contains(node); });
+  NodeId highest_id = *members.rbegin();
+  for (const auto& [node, report] : reports) highest_id = std::max(highest_id, report.highest_started_id);
+  const std::vector<NodeId> later_nodes = list_silent_nodes_after(highest_id, nodes, reports);
   if (later_nodes.empty()) return std::nullopt;
   const DoubtfulNodes doubtful(members, reports,
                                options.count_possible_rollbacks(members.size() + later_nodes.size()));
@@ -110,12 +118,25 @@ std::optional<std::string> find_growth_risk(const std::set<NodeId>& members, con
 std::optional<std::string> find_fork_risk(const std::set<NodeId>& nodes, const Reports& reports) {
   NodeId highest_id = 0;
   for (const auto& [node, report] : reports) highest_id = std::max(highest_id, report.highest_node_id);
-  const auto first_later_node = nodes.upper_bound(highest_id);
-  if (first_later_node == nodes.end()) return std::nullopt;
+  const std::vector<NodeId> later_nodes = list_silent_nodes_after(highest_id, nodes, reports);
+  if (later_nodes.empty()) return std::nullopt;
   return fmt::format(
       "no node that answers has records of the later nodes [{}], as after a rollback to before `cluster "
       "add`. The latest records may be only on those: start them, or pass --accept-data-loss",
-      fmt::join(first_later_node, nodes.end(), ", "));
+      fmt::join(later_nodes, ", "));
+}
+
+std::optional<std::string> find_operator_decision(const MemberList& members, const Reports& reports) {
+  std::set<NodeId> empty_nodes;
+  for (const auto& [node, report] : reports) {
+    if (compare_member_lists(report.members, members) == ListRelation::kDiverged)
+      return fmt::format("node {} is of a fork that has changed its members: run `dfamin cluster recover`",
+                         node);
+    if (!report.state.is_complete) empty_nodes.insert(node);
+  }
+  if (!members.has_majority(empty_nodes)) return std::nullopt;
+  return fmt::format("the nodes [{}] have no records: mount their disks, or run `dfamin cluster recover`",
+                     fmt::join(empty_nodes, ", "));
 }
 
 /// Of the jobs that share a name, the one that has come furthest keeps it.
@@ -238,7 +259,9 @@ void Rebuild::finish_confirmation(Reports reports) {
     result.dropped_members.insert(members_.previous_members.begin(), members_.previous_members.end());
     std::erase_if(result.dropped_members, [&](NodeId node) { return nodes.contains(node); });
     result.members = {.generation = generation_, .members = nodes, .changes = members_.changes};
+    result.members.changes.next_id = 0;
   }
+  if (!options_.is_automatic) result.members.changes.settled_generation = generation_;
   for (const auto& [job_id, job] : records_.get_jobs()) result.jobs.push_back(job);
   make_names_distinct(result.jobs);
   queries_.clear();
@@ -256,6 +279,7 @@ bool Rebuild::check_loss_risk(const Reports& reports) const {
   std::optional<std::string> risk = find_loss_risk(members_, reports, options_);
   if (!risk) risk = find_growth_risk(members_.members, nodes_, reports, options_);
   if (!risk) risk = find_fork_risk(nodes_, reports);
+  if (!risk && options_.is_automatic) risk = find_operator_decision(members_, reports);
   if (risk && !options_.accepts_data_loss) throw RebuildRefusedError(*risk);
   return risk.has_value();
 }

@@ -26,6 +26,8 @@ struct RebuildOptions {
   /// Returns how many of the given number of members may have been rolled back, and look merely rebooted.
   std::function<std::size_t(std::size_t)> count_possible_rollbacks;
   bool accepts_data_loss = false;
+  /// No operator has asked for it, so it overrules no change of the members, and gives up no disks.
+  bool is_automatic = false;
 };
 
 /// What to write to the new etcd.

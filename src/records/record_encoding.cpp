@@ -20,8 +20,8 @@ auto tie_fields(IsQualified<JobChange> auto& value) {
   return std::tie(value.job.header, value.job.entries, value.erases_other_entries);
 }
 auto tie_fields(IsQualified<MemberList> auto& value) {
-  return std::tie(value.generation, value.members, value.previous_members, value.next_change_id,
-                  value.changes.count, value.changes.ids);
+  return std::tie(value.generation, value.members, value.previous_members, value.changes.next_id,
+                  value.changes.count, value.changes.ids, value.changes.settled_generation);
 }
 auto tie_fields(IsQualified<PlacementVersion> auto& value) { return std::tie(value.digest, value.revision); }
 auto tie_fields(IsQualified<PlacementRecord> auto& value) {

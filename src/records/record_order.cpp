@@ -71,12 +71,14 @@ std::optional<ClusterChange> compute_cluster_change(const ClusterRecord& own, co
 ListRelation compare_member_lists(const MemberList& own, const MemberList& other) {
   using enum ListRelation;
   if (own == other) return kEqual;
-  if (other.generation < own.generation) return kOlder;
-  if (own.members.empty()) return kNewer;
+  if (own.members.empty()) return other.generation < own.generation ? kOlder : kNewer;
   if (other.members.empty()) return kOlder;
-  const bool has_own_seen_other = own.has_seen_changes(other.changes);
-  if (other.generation > own.generation) return has_own_seen_other ? kNewer : kNewerByChange;
-  if (!other.has_seen_changes(own.changes)) return has_own_seen_other ? kOlderByChange : kDiverged;
+  const bool has_own_seen_other = own.changes.has_seen(other.changes);
+  if (other.generation < own.generation && own.changes.continues(other.generation, other.changes))
+    return kOlder;
+  if (other.generation > own.generation && other.changes.continues(own.generation, own.changes))
+    return has_own_seen_other ? kNewer : kNewerByChange;
+  if (!other.changes.has_seen(own.changes)) return has_own_seen_other ? kOlderByChange : kDiverged;
   if (!has_own_seen_other) return kNewerByChange;
   const auto order =
       std::pair(other.changes.count, other.is_changing()) <=> std::pair(own.changes.count, own.is_changing());

@@ -22,14 +22,14 @@ PlacementRecord merge_placements(const PlacementRecord& own, const PlacementReco
 /// Returns how to replace `own` with `other` if that is higher by generation, then revision.
 std::optional<ClusterChange> compute_cluster_change(const ClusterRecord& own, const ClusterRecord& other);
 
-/// Of another member list to the own one.
+/// Of another member list to the own one. The later generation is the newer one, unless it is a fork.
 enum class ListRelation : std::uint8_t {
   kEqual,
   kNewer,
   kNewerByChange,  ///< The own list has not seen a change that the other has completed.
   kOlder,
-  kOlderByChange,  ///< The reverse, within one generation.
-  kDiverged,       ///< Each has a change that the other lacks, within one generation.
+  kOlderByChange,  ///< The reverse.
+  kDiverged,       ///< Each has a change that the other lacks.
 };
 
 ListRelation compare_member_lists(const MemberList& own, const MemberList& other);

@@ -122,7 +122,8 @@ void RecordSet::apply_alternative(const MemberList& members) {
                         ? 0
                         : Hasher()
                               .add_values(members.generation, members.members, members.previous_members,
-                                          members.next_change_id, members.changes.count, members.changes.ids)
+                                          members.changes.next_id, members.changes.count, members.changes.ids,
+                                          members.changes.settled_generation)
                               .get_hash();
 }
 

@@ -16,6 +16,7 @@ bool has_ended(const JobHeader& header) { return header.stage >= RecordStage::kE
 
 RecordStore::RecordStore(RecordLog& log, std::uint64_t incarnation)
     : log_(log), incarnation_(incarnation), content_(log.load_content()), saved_state_(content_.state) {
+  has_records_ = content_.has_records();
   mark_all_ends_unpublished();
 }
 
@@ -183,6 +184,7 @@ void RecordStore::save_changes() {
   discard_unsaved_changes();
   needs_rewrite_ = false;
   saved_state_ = content_.state;
+  has_records_ = content_.has_records();
 }
 
 void RecordStore::discard_unsaved_changes() {

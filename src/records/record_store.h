@@ -27,6 +27,8 @@ struct StoreState {
 struct StoreContent {
   StoreState state;
   RecordSet records;
+
+  bool has_records() const { return state.is_complete && !records.get_members().members.empty(); }
 };
 
 /// The durable side of a RecordStore.
@@ -43,10 +45,10 @@ class RecordLog {
   virtual void rewrite_content(const StoreContent& content) = 0;
 };
 
-/// Of the requests that a store has had since its construction.
-struct PublicationActivity {
-  std::uint64_t completion_count = 0;  ///< Those that showed a further completed publication.
+struct StoreActivity {
+  std::uint64_t completion_count = 0;  ///< Of the requests that showed a further completed publication.
   std::uint64_t refusal_count = 0;
+  bool has_records = false;  ///< See StoreContent.
 };
 
 /// A member's records. What a method returns is durable; if the disk fails, it throws the error of the
@@ -86,7 +88,7 @@ class RecordStore {
   Revision get_published_revision() const;
 
   /// Does not block.
-  PublicationActivity get_activity() const { return {completion_count_, refusal_count_}; }
+  StoreActivity get_activity() const { return {completion_count_, refusal_count_, has_records_}; }
 
   /// Returns the ended and deleted jobs whose record a majority is known to have synced.
   std::vector<JobHeader> list_published_ends() const;
@@ -109,6 +111,7 @@ class RecordStore {
   const std::uint64_t incarnation_;
   std::atomic<std::uint64_t> completion_count_ = 0;
   std::atomic<std::uint64_t> refusal_count_ = 0;
+  std::atomic<bool> has_records_ = false;
   mutable std::mutex mutex_;  ///< Guards the members below, and `log_`.
   StoreContent content_;
   StoreState saved_state_;

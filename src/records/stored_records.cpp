@@ -12,12 +12,6 @@ bool MemberList::has_majority(const std::set<NodeId>& nodes) const {
   return is_majority_of(members) && (!is_changing() || is_majority_of(previous_members));
 }
 
-bool MemberList::has_seen_changes(const MemberChanges& other_changes) const {
-  MemberChanges seen_changes = changes;
-  if (is_changing()) seen_changes.add_change(next_change_id);
-  return seen_changes.contains(other_changes);
-}
-
 bool PlacementRecord::has_version(std::uint64_t digest) const {
   return digest == 0 || std::ranges::count(versions, digest, &PlacementVersion::digest) > 0;
 }

@@ -59,20 +59,17 @@ struct StoredJob {
   bool operator==(const StoredJob&) const = default;
 };
 
-/// A change takes two writes. The first sets `previous_members` and `next_change_id`. The second, which waits
-/// for the publication of the first, clears both and adds that ID to `changes`.
+/// A change takes two writes. The first sets `previous_members` and `changes.next_id`. The second, which
+/// waits for the publication of the first, clears both and adds that ID to `changes`.
 struct MemberList {
   Generation generation;
   std::set<NodeId> members;  ///< Empty until the records of an earlier release have been migrated.
   std::set<NodeId> previous_members;
-  std::uint64_t next_change_id = 0;
   MemberChanges changes;
 
   bool is_changing() const { return !previous_members.empty(); }
   /// Whether `nodes` include a majority of `members`, and during a change also of `previous_members`.
   bool has_majority(const std::set<NodeId>& nodes) const;
-  /// Whether this list has at least the first write of the last of `other_changes`.
-  bool has_seen_changes(const MemberChanges& other_changes) const;
   bool operator==(const MemberList&) const = default;
 };
 

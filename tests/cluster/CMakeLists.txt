@@ -14,4 +14,5 @@ dfamin_add_test(cluster
   LIBRARIES dfamin_cluster
 )
 dfamin_add_test(cluster_disk SOURCES damaged_database_test.cpp
-    disk_loss_test.cpp member_action_test.cpp start_gate_test.cpp LIBRARIES dfamin_cluster)
+    disk_loss_test.cpp legacy_start_test.cpp member_action_test.cpp member_policy_test.cpp
+    LIBRARIES dfamin_cluster)

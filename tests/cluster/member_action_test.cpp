@@ -115,6 +115,14 @@ TEST(MemberActionTest, UncertainMemberNeverRestartsBesideAQuorum) {
   }
 }
 
+TEST(MemberActionTest, UncertainMemberNeverRestartsIfEtcdCanBeRebuilt) {
+  MemberObservation observation = observe_voters(DiskState::kRebooted);
+  observation.peers[1].has_stored_records = true;
+  EXPECT_EQ(choose_kind(observation), kWait);
+  std::swap(observation.self, observation.peers[1]);
+  EXPECT_EQ(choose_kind(observation), kWait);
+}
+
 TEST(MemberActionTest, DamagedMemberLeaves) {
   MemberObservation observation = observe_voters(DiskState::kIntact);
   observation.is_damaged = true;

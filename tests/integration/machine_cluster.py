@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import ssl
@@ -128,6 +129,16 @@ class MachineCluster(LocalCluster):
         for path in self.get_machine(node_id).glob("run/*seal.json"):
             with edit_state_file(path) as seal:
                 seal["boot_id"] = "previous"
+
+    def postpone_rebuilds(self) -> None:
+        """From their next start, the nodes rebuild an etcd that has a quorum only after 5 minutes."""
+        for config_file in self.root.glob("machine-*/node.toml"):
+            config_file.write_text(
+                re.sub(r"(failure_timeout_seconds =) \d+", r"\1 60", config_file.read_text()))
+
+    def count_rebuilds(self) -> int:
+        return sum(path.read_text(errors="replace").count("event=rebuild_finished")
+                   for path in self.root.glob("node-*.log"))
 
     def wrap_etcd(self, node_ids: Iterable[int], script: str) -> None:
         """From their next start, the nodes run the shell `script` instead of etcd."""

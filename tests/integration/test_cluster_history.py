@@ -131,7 +131,7 @@ def test_backup_from_before_the_growth_waits_for_the_later_voters(tmp_path, smal
         for name in restored:
             replace_directory(tmp_path / "backup" / name, tmp_path / "disk" / name)
         cluster.start_processes([0])
-        assert_waits(cluster, 0, "may hold newer writes")
+        assert_waits(cluster, 0, "later nodes [1, 2]")
         assert re.search("node 1 .*node 2 ", cluster.wait_for_problem("Silent voters"))
         cluster.start_all()
         assert_downloads(cluster, "job", digest)
@@ -184,7 +184,7 @@ def test_rebooted_majority_resumes_only_when_no_rollback_can_lose_a_write(tmp_pa
             cluster.simulate_reboot(node_id)
         cluster.start_processes(range(3 if remedy != "last_voter" else 4))
         if remedy != "setting":
-            assert_waits(cluster, 0, "the unreachable voters " + ("3, 4" if remedy == "command" else "4"))
+            assert_waits(cluster, 0, f"nodes {[3, 4] if remedy == 'command' else [4]} do not answer")
             assert "cluster resume" in cluster.wait_for_problem("Rebooted voters: node 0 (")
         if remedy == "last_voter":
             cluster.start_processes([4])
@@ -288,10 +288,10 @@ def test_new_members_agree_with_a_survivor_that_was_killed_after_a_write(tmp_pat
 
 
 def does_node_resume(cluster, node_id):
-    """Starts the node, and returns whether it serves requests, or else logs that its member waits."""
+    """Starts the node, and returns whether it serves requests, or else logs why it does not rebuild etcd."""
     log_size = len(cluster.read_log(node_id))
     cluster.start_processes([node_id])
-    return wait_until(lambda: re.search("registered at revision|may be out of date|in an existing cluster",
+    return wait_until(lambda: re.search("registered at revision|event=rebuild_(failed|postponed)",
                                         cluster.read_log(node_id)[log_size:]))[0].startswith("registered")
 
 

@@ -51,7 +51,8 @@ def test_restore_cancels_an_unfinished_recovery(tmp_path, small_input, keeps_oth
         else:
             restore_nodes(cluster)
         cluster.start_processes([0])
-        assert_waits(cluster, 0, "may hold newer writes")
+        assert_waits(cluster, 0, "may be out of date")
+        assert keeps_other_files or "event=rebuild_started" not in cluster.read_log(0)
         cluster.start_all()
         assert_downloads(cluster, "job", digest)
 
@@ -119,7 +120,7 @@ def test_reinstalled_node_with_an_old_disk_waits_for_the_added_nodes(tmp_path):
         with edit_state_file(tmp_path / "disk/node-0.run/seal.json") as seal:
             seal["boot_id"] = "previous"
         cluster.start_processes([0])
-        assert_waits(cluster, 0, "may hold newer writes")
+        assert_waits(cluster, 0, "later nodes [1, 2]")
         cluster.start_all()
 
 
@@ -131,7 +132,7 @@ def test_restore_does_not_wait_for_an_added_node_that_never_started(tmp_path):
         shutil.copytree(cluster.directory / "node-0", cluster.get_machine(0), dirs_exist_ok=True)
         restore_nodes(cluster)
         cluster.start_processes(range(2))
-        assert_waits(cluster, 0, "the unreachable voters 2 may")
+        assert_waits(cluster, 0, "later nodes [2]")
         cluster.run_operator("wait", "--min-nodes", 2)
 
 

@@ -47,6 +47,7 @@ def test_damaged_member_changes_no_answer(tmp_path, small_input, damage):
     with MachineCluster(tmp_path, 3) as cluster:
         store_damaged_upload(cluster, small_input, damage)
 
+        cluster.postpone_rebuilds()
         # No third member can decide between these two.
         cluster.start_processes([0, 1])
         wait_until(lambda: cluster.call_etcd(0, "kv/range", {"key": "eA=="}))

@@ -44,9 +44,6 @@ def test_recovery_adopts_the_job_of_a_majority_that_went_on_without_it(tmp_path,
                 cluster.simulate_reboot(node_id)
         cluster.start_processes({0, 1, 2} - set(cluster.processes))
         wait_until(lambda: min(cluster.read_saved_revision(node_id) for node_id in range(3)) > first_revision)
-        if variant == "emptied_survivor":
-            cluster.wait_for_problem("cluster recover")
-            cluster.run_operator("recover")
         cluster.start_all()
         wait_until(lambda: cluster.get_job_code("job", 0) == 200)
         assert_downloads(cluster, "job", digest)
@@ -59,8 +56,6 @@ def test_recoveries_of_two_survivors_end_in_one_cluster_that_names_the_jobs_of_b
             recover_from(cluster, node_id)
             cluster.run("create", f"job-{node_id}")
         cluster.start_processes([0])
-        cluster.wait_for_problem("cluster recover")
-        cluster.run_operator("recover")
         cluster.run_operator("wait", "--min-nodes", 2)
         # Each survivor has placed its segments without the other.
         wait_until(lambda: all(name in str([cluster.run_json("jobs"), cluster.get_status()["problems"]])
@@ -78,6 +73,7 @@ def test_grown_cluster_adopts_the_job_of_a_node_from_before_the_growth(tmp_path,
         cluster.start_all()
         cluster.grow_to(3)
         client_config = cluster.config_file.read_text()
+        complete_job(cluster, "later", small_input)
         for _ in range(100):  # More writes than the other history will have.
             cluster.call_etcd(1, "kv/put", {"key": "eA=="})
         cluster.stop_processes(range(3))
@@ -99,6 +95,7 @@ def test_grown_cluster_adopts_the_job_of_a_node_from_before_the_growth(tmp_path,
         cluster.start_all()
         wait_until(lambda: all(cluster.get_job_code("job", node_id) == 200 for node_id in range(3)))
         assert_downloads(cluster, "job", digest)
+        assert_downloads(cluster, "later", digest)
         assert "member unknown" not in cluster.read_log(0)  # etcd's panic on a log of both histories.
 
 
@@ -176,8 +173,6 @@ def test_fork_is_rebuilt_if_the_later_voters_are_no_quorum(tmp_path, small_input
         _, digest = complete_job(cluster, "job", small_input)
         cluster.config_file.write_text(client_config)
         cluster.start_processes([3, 4])
-        cluster.wait_for_problem("cluster recover")
-        cluster.run_operator("recover")
         cluster.start_all()
         assert {job["name"] for job in cluster.run_json("jobs")} == {"job", "later"}
         assert_downloads(cluster, "job", digest)

@@ -11,7 +11,6 @@ import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from local_cluster import BINARY, run_program, wait_until
 from machine_cluster import MachineCluster
-from test_combined_procedures import occupy_etcd_port
 
 
 def mark_known_issue(reason):
@@ -41,23 +40,6 @@ def test_silent_voter_does_not_delay_a_join(tmp_path):
         time.sleep(8)
         if not (cluster.get_machine(3) / "data/etcd/member/wal").exists():
             pytest.fail("the learner has no log after 8 s")
-
-
-@mark_known_issue("a rebooted voter erases its log before its new member votes")
-def test_quorum_returns_if_a_voter_is_emptied_while_a_rebooted_one_rejoins(tmp_path):
-    with MachineCluster(tmp_path, 3) as cluster:
-        cluster.start_all()
-        cluster.stop_processes([0], signal.SIGTERM)
-        cluster.simulate_reboot(0)
-        with occupy_etcd_port(cluster, 0):  # Its new member cannot start yet.
-            cluster.start_processes([0])
-            wait_until(lambda: "removed this node's etcd member" in cluster.read_log(0))
-            cluster.stop_processes([1])
-        shutil.rmtree(cluster.get_machine(1) / "data")
-        cluster.start_processes([1])
-        time.sleep(25)
-        if cluster.get_job_code("job", 2) != 404:
-            pytest.fail("all nodes run, but have no quorum after 25 s")
 
 
 def test_job_beside_a_coordinator_of_the_first_release_is_refused_with_a_reason(tmp_path, small_input):

@@ -13,6 +13,7 @@ from local_cluster import BINARY, run_program, wait_until
 from machine_cluster import MachineCluster
 from test_cluster_history import assert_downloads, replace_directory
 from test_combined_procedures import occupy_etcd_port
+from test_damaged_member import flip_last_bit
 
 OLD_BINARY = find_release_binary("0.4.0")
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason=MISSING_BINARY_MESSAGE)
@@ -252,6 +253,7 @@ def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_p
 def rejoin_lagging_voter(cluster, input_file, edit_database=lambda content: content):
     """Node 2 misses the deletion of a job by the old release, and discards its database after the upgrade."""
     start_old_release(cluster)
+    run_program(OLD_BINARY, "upload", "upload", input_file, env=cluster.environment)
     for name in ("kept", "deleted"):
         complete_old_job(cluster, name, input_file)
     cluster.stop_processes([2], signal.SIGTERM)
@@ -272,17 +274,24 @@ def test_job_that_an_earlier_release_deleted_does_not_return_from_a_lagging_data
     with MachineCluster(tmp_path, 3) as cluster:
         rejoin_lagging_voter(cluster, small_input)
         wait_until(lambda: not (cluster.get_machine(2) / "data/etcd-discarded.db").exists())
-        assert {job["name"] for job in cluster.run_json("jobs")} == {"kept", "job"}
+        assert {job["name"] for job in cluster.run_json("jobs")} == {"upload", "kept", "job"}
         assert "event=rebuild_started" not in cluster.read_log(2)
 
 
-def test_deleted_job_does_not_return_from_a_lagging_database_with_a_damaged_key(tmp_path, small_input):
-    """Without the head of "kept", the database looks as if it had diverged."""
+@pytest.mark.parametrize("damage", [
+    lambda content: content.replace(b"job/kept", b"jOb/kept"),
+    lambda content: re.sub(rb"mirrored/job/upload\x10.", flip_last_bit, content, flags=re.S),
+], ids=["key", "job_id"])
+def test_deleted_job_does_not_return_from_a_damaged_lagging_database(tmp_path, small_input, damage):
+    """Without the head of "kept", or with another ID of "upload", it looks as if it had diverged."""
     with MachineCluster(tmp_path, 3) as cluster:
-        rejoin_lagging_voter(cluster, small_input, lambda content: content.replace(b"job/kept", b"jOb/kept"))
+        rejoin_lagging_voter(cluster, small_input, damage)
         wait_until(lambda: re.search("event=(jobs_not_rescued|job_rescued)", cluster.read_log(2)))
         assert "event=job_rescued" not in cluster.read_log(2)
-        assert {job["name"] for job in cluster.run_json("jobs")} == {"kept", "job"}
+        assert {job["name"] for job in cluster.run_json("jobs")} == {"upload", "kept", "job"}
+        assert "has the jobs deleted" in cluster.wait_for_problem("etcd-discarded.db on node 2")
+        (cluster.get_machine(2) / "data/etcd-discarded.db").unlink()
+        wait_until(lambda: "etcd-discarded.db" not in str(cluster.get_status()["problems"]))
 
 
 def test_unreadable_discarded_database_does_not_block_a_rebuild(tmp_path, small_input):

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from local_cluster import wait_until
-from machine_cluster import MachineCluster
+from machine_cluster import MachineCluster, edit_state_file
 from pause_points import JobPause
 from test_cluster_history import assert_downloads, complete_job, replace_directory
 
@@ -27,10 +27,25 @@ def save_databases(cluster):
     cluster.start_all()
 
 
-def restore_databases(cluster):
+def hide_restoration(machine):
+    """Renews the seal, as after a rollback that `no_disk_rollback` has wrongly ruled out."""
+    for path in machine.glob("data/etcd/member/wal/*.wal"):
+        path.touch()
+    status = (machine / "data/etcd/seal").stat()
+    with edit_state_file(machine / "run/seal.json") as seal:
+        seal.update(identity=[status.st_ino, *divmod(status.st_ctime_ns, 10**9)], log_end=None)
+
+
+def restore_directories(cluster):
     cluster.stop_processes(cluster.processes)
     for node_id in range(cluster.node_count):
         replace_directory(cluster.root / f"database-{node_id}", cluster.get_machine(node_id) / "data/etcd")
+        hide_restoration(cluster.get_machine(node_id))
+
+
+def restore_databases(cluster):
+    restore_directories(cluster)
+    cluster.postpone_rebuilds()
     cluster.start_processes(range(cluster.node_count))
     cluster.wait_for_problem("lost revisions")
 
@@ -93,6 +108,7 @@ def test_value_that_is_damaged_in_all_databases_is_rebuilt(tmp_path, small_input
             assert b'"state":4' in content
             with open(path, "r+b") as database:
                 database.write(content.replace(b'"state":4', b'"state":5'))
+        cluster.postpone_rebuilds()
         cluster.start_processes(range(3))
         cluster.run("status", "job", "--retry-timeout", 5, exit_code=1)
         cluster.wait_for_problem("cluster recover")

@@ -1,4 +1,4 @@
-"""`cluster recover` rebuilds etcd from the records that the nodes store."""
+"""The nodes rebuild etcd from their records, by themselves or for `cluster recover`."""
 
 import os
 import shutil
@@ -44,8 +44,6 @@ def test_jobs_of_every_state_survive_the_loss_of_all_databases(tmp_path, small_i
 
         destroy_etcd(cluster)
         cluster.start_processes(range(3))
-        assert "cluster recover" in cluster.wait_for_problem("Voters with an empty data directory")
-        cluster.run_operator("recover")
         pause.wait_until_reached(cluster)
         assert list_jobs(cluster) == expected_jobs
         pause.release_job()
@@ -107,12 +105,14 @@ def test_rebuild_waits_for_the_only_node_that_may_have_a_job(tmp_path, small_inp
         message = cluster.run_operator("recover", exit_code=1).stderr
         assert "nodes [0] do not answer, the nodes [1] have" in message
         assert ("--no-disk-rollback" in message) == (fault == "rebooted")
+        wait_until(lambda: "event=rebuild_due" in cluster.read_log(1) + cluster.read_log(2))
+        assert {cluster.get_job_code("job", node_id) for node_id in (1, 2)} == {503}
+        assert cluster.count_rebuilds() == 0
         if fault == "rebooted":
             cluster.run_operator("recover", "--no-disk-rollback")
         else:
             cluster.run_operator("recover", "--no-disk-rollback", exit_code=1)
             cluster.start_processes([0])
-            cluster.run_operator("recover")
         assert_downloads(cluster, "job", digest)
         cluster.start_all()
 
@@ -174,8 +174,14 @@ def test_interrupted_and_concurrent_rebuilds_lose_nothing(tmp_path, small_input)
                                    stderr=subprocess.DEVNULL):
             wait_until((cluster.get_machine(0) / "data/etcd-import").exists)
             cluster.stop_processes([0])
-        cluster.wait_for_problem("cluster recover")  # The old etcd has a quorum, but must not answer.
-        cluster.run("status", "job", "--retry-timeout", 3, exit_code=1)
+
+        def has_rebuilt():
+            """The old etcd has a quorum, but must not answer."""
+            has_answered = cluster.get_job_code("job", 1) not in (0, 503)
+            assert not has_answered or "event=generation_changed" in cluster.read_log(1)
+            return has_answered
+
+        wait_until(has_rebuilt)
         cluster.wrap_etcd([0], 'exec etcd "$@"')
         cluster.start_processes([0])
         with ThreadPoolExecutor() as executor:
@@ -184,15 +190,20 @@ def test_interrupted_and_concurrent_rebuilds_lose_nothing(tmp_path, small_input)
         assert_downloads(cluster, "job", digest)
 
 
-def test_another_node_rebuilds_if_the_first_cannot_run_etcd(tmp_path, small_input):
+@pytest.mark.parametrize("is_automatic", [False, True])
+def test_another_node_rebuilds_if_the_first_cannot_run_etcd(tmp_path, small_input, is_automatic):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
         _, digest = complete_job(cluster, "job", small_input)
-        destroy_etcd(cluster)
-        cluster.wrap_etcd([0], '[ "$1" = --version ] && exec etcd "$1"')
-        cluster.start_processes(range(3))
-        wait_until(lambda: cluster.get_job_code("job", 0))
-        assert "node 0 cannot rebuild" in cluster.run_operator("recover").stderr
+        cluster.wrap_etcd([0], 'case "$*" in *etcd-import*) exit 1; esac; exec etcd "$@"')
+        if is_automatic:
+            destroy_etcd(cluster)
+            cluster.start_processes(range(3))
+            wait_until(cluster.count_rebuilds)
+        else:
+            cluster.stop_processes([0], signal.SIGTERM)
+            cluster.start_all()
+            assert "node 0 cannot rebuild" in cluster.run_operator("recover").stderr
         assert_downloads(cluster, "job", digest)
 
 
@@ -208,7 +219,7 @@ def test_job_resumes_after_the_machines_of_all_voters_are_destroyed(tmp_path, sm
         cluster.stop_processes(voters)
         for node_id in voters:
             shutil.rmtree(cluster.get_machine(node_id))
-        cluster.run_operator("recover")
+        wait_until(cluster.count_rebuilds)
         pause.release_job()
         status = cluster.run_json("wait", "job")
         assert status["attempt"] == 1 and status["recoveries"][0]["resumed_from_round"] >= committed_round

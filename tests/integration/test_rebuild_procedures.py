@@ -22,7 +22,7 @@ def test_one_store_suffices_beside_emptied_nodes(tmp_path, small_input):
         for node_id in (0, 2):
             shutil.rmtree(cluster.get_machine(node_id) / "data")
         cluster.start_processes(range(3))
-        cluster.wait_for_problem("cluster recover")
+        wait_until(lambda: "have no records" in cluster.read_log(1))  # Only the operator gives up most disks.
         cluster.run_operator("recover")
         assert list_jobs(cluster) == expected_jobs
 
@@ -46,8 +46,6 @@ def test_added_node_that_has_not_started_survives_a_rebuild(tmp_path, small_inpu
         cluster.start_all()
         _, digest = complete_job(cluster, "job", small_input)
         cluster.run_operator("add", cluster.get_host(3), *cluster.options)
-        wait_until(lambda: any(cluster.get_host(3).encode() in path.read_bytes()
-                               for path in tmp_path.glob("machine-*/data/records/log")))
         destroy_etcd(cluster)
         cluster.start_processes(range(3))
         cluster.run_operator("recover")

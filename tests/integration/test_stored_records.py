@@ -215,6 +215,7 @@ def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, 
         stopped_nodes = sorted(set(range(11)) - set(voters))
         cluster.stop_processes(stopped_nodes)
         result_packs = {pack for pack in list_packs(cluster) if pack.name.split("-")[1] == RESULT_RETENTION}
+        assert cluster.send_request("DELETE", "/v1/jobs/job", node_id=voters[0]).status == 503
         for is_restarted in (False, True):
             if is_restarted:
                 cluster.stop_processes(voters, signal.SIGTERM)
@@ -223,7 +224,7 @@ def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, 
             assert "only 5 of 11 members" in cluster.wait_for_problem("records cannot be stored")
             names = ("job", "complete", "kept", "other")
             assert {cluster.get_job_code(name, voters[1]) for name in names} == {503}
-            # Only the first reaches etcd: a restarted node writes nothing before a publication.
+            # Only the first has reached etcd: a node writes nothing without a recent publication.
             assert cluster.send_request("DELETE", "/v1/jobs/job", node_id=voters[0]).status == 503
         time.sleep(3)  # Three periodic publications.
         assert result_packs and result_packs <= list_packs(cluster)

@@ -11,8 +11,8 @@ dfamin_add_test(job
     link_survey_test.cpp
     oom_kill_marker_test.cpp
     planning_test.cpp
+    rebuild_policy_test.cpp
     receipt_test.cpp
-    redundancy_problems_test.cpp
     sharing_test.cpp
     simulated_queue.cpp
     slow_node_policy_test.cpp

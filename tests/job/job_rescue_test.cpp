@@ -102,20 +102,14 @@ TEST_F(JobRescueTest, DivergedDatabaseRestoresNoJobThatWasDeletedOrNeverAccepted
   EXPECT_THAT(rescue_jobs(), ElementsAre("uploading:20", ":30"));
 }
 
-// The next two are known issues, whose assertions are expected to fail.
+// A known issue: the tombstone has also deleted the fragments.
 TEST_F(JobRescueTest, TombstoneOfAnotherUploadHidesNoJob) {
   add_discarded_job(make_head("job", 21, 1000, kComplete));
   add_discarded_job(make_head("deleted", 30, 2000, kComplete));
   add_cluster_job(make_head("job", 20, 1000, kUploading));
   cluster_jobs.push_back({{.id = 21, .stage = RecordStage::kDeleted}});
+  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).unrescued_names, testing::Contains("job"));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rescue_jobs(), testing::Contains("job:21")), "job:20");
-}
-
-TEST_F(JobRescueTest, DamagedIdOfAnUploadRestoresNoDeletedJob) {
-  add_discarded_job(make_head("upload", 74, 1000, kUploading));
-  add_discarded_job(make_head("deleted", 30, 2000, kComplete));
-  add_cluster_job(make_head("upload", 10, 1000, kUploading));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rescue_jobs(), ElementsAre("upload:10")), "deleted:30");
 }
 
 }  // namespace

@@ -133,6 +133,27 @@ TEST_F(RebuildTest, FetchesAllPages) {
   EXPECT_EQ(finish_rebuild({nodes_, make_options()}, nodes_).jobs.size(), 5U);
 }
 
+TEST_F(RebuildTest, OnlyTheOperatorGivesUpMostDisks) {
+  for (const NodeId node : {1, 2}) cluster_.nodes[node].replace_disk({});
+  RebuildOptions options = make_options();
+  options.is_automatic = true;
+  EXPECT_THROW(finish_rebuild({nodes_, options}, nodes_), RebuildRefusedError);
+  finish_rebuild({nodes_, make_options()}, nodes_);
+}
+
+TEST(MemberListOrderTest, OnlyTheRebuildOfAnOperatorOverrulesALaterChange) {
+  const MemberList grown{.members = {0, 1, 2}, .changes = {2, {5, 6}}};
+  MemberList rebuilt{.generation = {1, 9}, .members = {0}, .changes = {1, {5}}};
+  EXPECT_EQ(compare_member_lists(rebuilt, grown), ListRelation::kNewerByChange);
+  EXPECT_EQ(compare_member_lists(grown, rebuilt), ListRelation::kOlderByChange);
+  rebuilt.changes.next_id = 6;
+  EXPECT_EQ(compare_member_lists(grown, rebuilt), ListRelation::kNewer);
+  rebuilt.changes = {2, {5, 7}};
+  EXPECT_EQ(compare_member_lists(grown, rebuilt), ListRelation::kDiverged);
+  rebuilt.changes.settled_generation = rebuilt.generation;
+  EXPECT_EQ(compare_member_lists(rebuilt, grown), ListRelation::kOlder);
+}
+
 TEST_F(RebuildTest, ForkContributesOnlyUnknownJobs) {
   cluster_.etcd.create_job("job", 1);
   ASSERT_TRUE(publish_to(nodes_));

@@ -94,7 +94,7 @@ class RebuildWalk {
       }
     }
     // With all nodes, a rebuild ends every history.
-    Attempt attempt = make_attempt();
+    Attempt attempt = make_attempt(true);
     while (!attempt.rebuild.get_result()) {
       for (const NodeId node : cluster_.list_nodes()) answer_query(attempt, node);
       finish_step(attempt);
@@ -228,16 +228,18 @@ class RebuildWalk {
     etcd.cluster_entries[std::to_string(node)] = std::to_string(cluster_.nodes[node].incarnation);
   }
 
-  Attempt make_attempt() {
+  Attempt make_attempt(bool is_automatic) {
     return {Rebuild(cluster_.list_nodes(), {.nonce = cluster_.random() | 1,
-                                            .count_possible_rollbacks = [this](std::size_t member_count) {
-                                              return std::min(options_.max_rollback_count,
-                                                              (member_count - 1) / 2);
-                                            }})};
+                                            .count_possible_rollbacks =
+                                                [this](std::size_t member_count) {
+                                                  return std::min(options_.max_rollback_count,
+                                                                  (member_count - 1) / 2);
+                                                },
+                                            .is_automatic = is_automatic})};
   }
 
   void begin_rebuild() {
-    attempts_.push_back(make_attempt());
+    attempts_.push_back(make_attempt(draw_below(4) != 0));
     if (attempts_.size() > kMaxConcurrentCount) attempts_.pop_front();
   }
 

@@ -12,10 +12,10 @@ inline RecordChanges make_sample_changes() {
   const JobHeader tombstone{18, kGeneration, RecordStage::kDeleted, "", 19};
   const ClusterRecord first_record{kGeneration, 15, {{"node/0", "a"}, {"pending/1", "b"}}};
   const ClusterRecord second_record{kGeneration, 16, {{"node/1", "c"}}};
-  const MemberChanges member_changes{9, {10, 11}};
+  const MemberChanges member_changes{9, {10, 11}, 8, {1, 1}};
   return {JobChange{{demoted_header, {{kHeadKey, {1, "head"}}}}, true},
           Demotion{},
-          MemberList{kGeneration, {0, 1, 2}, {0}, 8, member_changes},
+          MemberList{kGeneration, {0, 1, 2}, {0}, member_changes},
           PlacementRecord{kGeneration, {{12, 13}, {7, 14}}, "log"},
           ClusterChange{first_record},
           ClusterChange{second_record, {"pending/1"}},

@@ -33,7 +33,10 @@ constexpr auto kDeregistrationTimeout = 500ms;
 
 class Membership::Impl {
  public:
-  Impl(NodeConfig config, Transport& transport) : config_(std::move(config)), transport_(transport) {}
+  Impl(NodeConfig config, Transport& transport, std::function<bool()> has_stored_records)
+      : config_(std::move(config)),
+        transport_(transport),
+        has_stored_records_(std::move(has_stored_records)) {}
 
   ~Impl() {
     is_stopping_ = true;
@@ -126,6 +129,12 @@ class Membership::Impl {
     if (registration_.get_lease() != previous_lease) save_task_.request_run();
   }
 
+  /// Each member otherwise compares its database with the others only once a minute.
+  void request_scrub_after_damage() {
+    if (etcd_.get_gateway().take_damage_flag())
+      send_member_request(transport_, discovery_.list_voter_ids(), MemberRequest::kScrub);
+  }
+
   ClusterState get_cluster_state() const {
     const auto view = views_.get_value();
     const auto is_lost_voter = [&](const auto& entry) {
@@ -159,6 +168,7 @@ class Membership::Impl {
 
   const NodeConfig config_;
   Transport& transport_;
+  const std::function<bool()> has_stored_records_;
   std::atomic<bool> is_stopping_ = false;
   Clock::time_point rejoin_deadline_ = Clock::now() + kRejoinTimeout;
   std::atomic<bool> has_removal_marker_ = std::filesystem::exists(NodeFiles(config_).removal_marker);
@@ -179,7 +189,7 @@ class Membership::Impl {
          return find_member_address(url, *views_.get_value(), config_.seeds);
        },
        [this] { return discovery_.get_latest_voters(); },
-       [this] { return discovery_.get_history().generation; }},
+       [this] { return discovery_.get_history().generation; }, has_stored_records_},
       transport_};
 
   // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.
@@ -195,14 +205,17 @@ class Membership::Impl {
       start_task("retirement", kVoterCheckInterval, [this] { retirement_manager_.retire_lost_members(); });
   PeriodicTask fork_task_ = start_task("fork detection", kVoterCheckInterval,
                                        [this] { fork_detector_.detect_fork(registration_.is_connected()); });
-  PeriodicTask discovery_task_ =
-      start_task("voter discovery", kDiscoveryInterval, [this] { spread_voter_list(); });
+  PeriodicTask discovery_task_ = start_task("voter discovery", kDiscoveryInterval, [this] {
+    request_scrub_after_damage();
+    spread_voter_list();
+  });
   const Subscription view_subscription_ = snapshots_.subscribe(std::bind_front(&Impl::update_view, this));
   MetadataMirror mirror_{transport_, discovery_, registration_, snapshots_};
 };
 
-Membership::Membership(const NodeConfig& config, Transport& transport)
-    : impl_(std::make_unique<Impl>(config, transport)) {}
+Membership::Membership(const NodeConfig& config, Transport& transport,
+                       std::function<bool()> has_stored_records)
+    : impl_(std::make_unique<Impl>(config, transport, std::move(has_stored_records))) {}
 Membership::~Membership() = default;
 
 EtcdClient& Membership::get_etcd() { return impl_->etcd_; }
@@ -213,9 +226,7 @@ bool Membership::is_cut_off_from_peers() const { return impl_->mirror_.is_cut_of
 
 VoterList Membership::get_latest_voters() const { return impl_->discovery_.get_latest_voters(); }
 
-std::vector<NodeAddress> Membership::list_diverged_voters() const {
-  return impl_->discovery_.list_diverged_voters();
-}
+VoterList Membership::get_diverged_voters() const { return impl_->discovery_.get_diverged_voters(); }
 
 EtcdHistory Membership::get_history() const { return impl_->discovery_.get_history(); }
 

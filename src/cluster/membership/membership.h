@@ -19,8 +19,10 @@ namespace dfamin {
 class Membership {
  public:
   /// The caller holds lock_node_directories. Does not wait for etcd, which may lack quorum for any time.
-  /// `transport` must outlive this object.
-  Membership(const NodeConfig& config, Transport& transport);
+  /// `transport` must outlive this object. `has_stored_records` must not block: see VoterReport.
+  Membership(
+      const NodeConfig& config, Transport& transport,
+      std::function<bool()> has_stored_records = [] { return false; });
   /// Deregisters the node and stops its etcd member.
   ~Membership();
   Membership(const Membership&) = delete;
@@ -45,8 +47,8 @@ class Membership {
 
   /// Known without a quorum. The revision is 0 if this node knows only its seeds.
   VoterList get_latest_voters() const;
-  /// See VoterDiscovery::list_diverged_voters.
-  std::vector<NodeAddress> list_diverged_voters() const;
+  /// See VoterDiscovery::get_diverged_voters.
+  VoterList get_diverged_voters() const;
   /// Of the etcd that this node uses, or waits for. Known without a quorum.
   EtcdHistory get_history() const;
 

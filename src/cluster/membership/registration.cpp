@@ -14,6 +14,8 @@ namespace {
 
 /// A registration takes a TLS handshake and two writes.
 constexpr std::chrono::milliseconds kRegistrationInterval{8};
+constexpr std::chrono::milliseconds kSlowRegistrationInterval = 5 * kRegistrationInterval;
+constexpr std::ptrdiff_t kMaxConcurrentRegistrationCount = 24;
 /// JSON readers that use doubles represent smaller integers exactly.
 constexpr std::uint64_t kIncarnationLimit = std::uint64_t{1} << 53;
 
@@ -70,9 +72,22 @@ bool Registration::is_turn_to_register(const ClusterView& view) {
                                             [](const auto& entry) { return !entry.second.has_lease(); });
     turn_time_ = now + rank * kRegistrationInterval;
   }
-  if (now < *turn_time_) return false;
+  if (now < *turn_time_ || !has_turn_after_rebuild(view, now)) return false;
+  rebuild_turn_time_ = Clock::time_point::max();
   turn_time_.reset();
   return true;
+}
+
+/// A rebuilt etcd has one member at first, which also relays the view to all nodes. So a node waits until
+/// most earlier ones have registered, or would have at a fifth of the usual rate.
+bool Registration::has_turn_after_rebuild(const ClusterView& view, Clock::time_point now) {
+  if (get_generation_counter(view.revision) == 0 || registration_revision_ != 0) return true;
+  const std::ptrdiff_t waiting_count =
+      std::count_if(view.nodes.begin(), view.nodes.lower_bound(node_.address.id),
+                    [](const auto& entry) { return entry.second.is_member() && !entry.second.has_lease(); });
+  rebuild_turn_time_ = std::min(rebuild_turn_time_, now + (waiting_count - kMaxConcurrentRegistrationCount) *
+                                                              kSlowRegistrationInterval);
+  return now >= rebuild_turn_time_;
 }
 
 /// An etcd that lacks the ID of an added node has lost writes, and refuses jobs until that node registers. So

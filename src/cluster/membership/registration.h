@@ -32,6 +32,7 @@ class Registration {
 
  private:
   bool is_turn_to_register(const ClusterView& view);
+  bool has_turn_after_rebuild(const ClusterView& view, Clock::time_point now);
   bool may_hide_rollback(const ClusterView& view);
   void register_node();
 
@@ -42,6 +43,7 @@ class Registration {
   const NodeInfo node_;
   std::vector<NodeId> logged_node_ids_;  // Those for which the registration last waited.
   std::optional<Clock::time_point> turn_time_;
+  Clock::time_point rebuild_turn_time_ = Clock::time_point::max();
   Revision registration_revision_ = 0;
   std::atomic<bool> is_withdrawn_ = false;
   std::atomic<LeaseId> lease_ = 0;

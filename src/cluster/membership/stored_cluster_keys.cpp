@@ -4,7 +4,7 @@
 
 namespace dfamin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberList, members, previous_members, next_change_id, changes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberList, members, previous_members, changes)
 
 std::vector<Operation> make_member_operations(const MemberList& list) {
   return {make_put(kMemberListKey, nlohmann::json(list).dump()),
@@ -18,6 +18,15 @@ bool is_stored_cluster_key(const std::string& key) {
   return key == kRetirementKey ||
          std::ranges::any_of(std::array{kNodePrefix, kRemovedPrefix, kPendingPrefix, kDrainedPrefix},
                              has_prefix);
+}
+
+std::vector<NodeAddress> list_node_addresses(const std::map<std::string, std::string>& entries) {
+  std::vector<NodeAddress> addresses;
+  for (const auto& [key, value] : entries) {
+    if (key.starts_with(kNodePrefix))
+      addresses.push_back(nlohmann::json::parse(value).get<NodeInfo>().address);
+  }
+  return addresses;
 }
 
 std::set<NodeId> choose_members(const ClusterView& view, const MemberList& list) {

@@ -17,6 +17,9 @@ MemberList decode_member_list(const std::string& value);
 /// neither a process nor a member of one etcd.
 bool is_stored_cluster_key(const std::string& key);
 
+/// Returns those of the registered nodes. `entries` are those of a ClusterRecord.
+std::vector<NodeAddress> list_node_addresses(const std::map<std::string, std::string>& entries);
+
 /// Returns the members that the list should have. A node is added only while it is alive, so that the change
 /// can complete.
 std::set<NodeId> choose_members(const ClusterView& view, const MemberList& list);

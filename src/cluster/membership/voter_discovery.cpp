@@ -110,9 +110,9 @@ VoterList VoterDiscovery::get_latest_voters() const {
   return recorded_voters_.supersedes(voters_) ? recorded_voters_ : voters_;
 }
 
-std::vector<NodeAddress> VoterDiscovery::list_diverged_voters() const {
+VoterList VoterDiscovery::get_diverged_voters() const {
   const std::lock_guard lock(mutex_);
-  return Clock::now() < divergence_expiry_time_ ? diverged_voters_.addresses : std::vector<NodeAddress>{};
+  return Clock::now() < divergence_expiry_time_ ? diverged_voters_ : VoterList{};
 }
 
 void VoterDiscovery::switch_history(VoterList voters) {

@@ -40,9 +40,10 @@ class VoterDiscovery {
   VoterList get_newest_voters() const;
   /// Those of the formation record, if the data directory and the peers have none as recent.
   VoterList get_latest_voters() const;
-  /// The voters of a fork that a peer has recently named, if both histories have changed their members, or
-  /// one is a recovery of an earlier release that the other has not joined.
-  std::vector<NodeAddress> list_diverged_voters() const;
+  /// The voters of a fork that a peer has recently named, if both histories have changed their members, one
+  /// is an automatic rebuild that lacks a change of the other, or one is a recovery of an earlier release
+  /// that the other has not joined.
+  VoterList get_diverged_voters() const;
 
   /// Adopts and saves `voters`, whose etcd lacks writes that this node may have seen.
   void switch_history(VoterList voters);

@@ -1,6 +1,8 @@
 // The calls between `cluster recover` and the nodes. See RebuildService.
 #pragma once
 
+#include <set>
+
 #include "config/generation.h"
 #include "config/node_config.h"
 
@@ -8,6 +10,7 @@ namespace dfamin {
 
 inline constexpr MethodId kRebuildStatusMethod = 220;  ///< Empty request to RebuildStatus.
 inline constexpr MethodId kStartRebuildMethod = 221;   ///< RebuildRequest to an optional RebuildError.
+inline constexpr MethodId kStoreQueryMethod = 222;     ///< StoreQuery to StoreReport.
 /// Like kRebuildStatusMethod, and states that no reboot has hidden a rollback of the node's record store.
 inline constexpr MethodId kConfirmDiskMethod = 224;
 
@@ -20,6 +23,8 @@ struct RebuildRequest {
   std::chrono::seconds wait_time{};
   bool accepts_data_loss = false;
   bool no_disk_rollback = false;
+  bool is_automatic = false;      ///< See RebuildOptions.
+  std::set<NodeId> silent_nodes;  ///< They have just missed a call, so they count as silent without another.
 };
 
 struct RebuildError {

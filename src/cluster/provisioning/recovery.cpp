@@ -12,6 +12,7 @@
 #include "config/node_files.h"
 #include "etcd/supervisor/member_requests.h"
 #include "net/rpc.h"
+#include "records/store_query.h"
 
 namespace dfamin {
 namespace {
@@ -23,6 +24,7 @@ constexpr auto kPollInterval = 200ms;
 constexpr auto kCallTimeout = 2s;
 /// For nodes that the operator has only just started.
 constexpr auto kNodeWaitTime = 10s;
+constexpr auto kAdditionWaitTime = 10s;
 
 /// Sends `request` to one node that is not among `failed_nodes`. Adds that node to them if another may
 /// succeed.
@@ -42,6 +44,16 @@ void send_request(Transport& transport, const RebuildRequest& request, Statuses 
   if (!error->is_local || statuses.size() == 1) throw UnavailableError(message);
   spdlog::warn("{}; trying another node", message);
   failed_nodes.insert(node_id);
+}
+
+/// Returns the IDs of the nodes.
+std::vector<NodeId> set_peer_addresses(Transport& transport, const ClusterDirectory& directory) {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, node] : directory.load_nodes()) {
+    node_ids.push_back(node_id);
+    transport.set_peer_address(node_id, node.address.get_peer_address());
+  }
+  return node_ids;
 }
 
 Generation find_latest_generation(const Statuses& statuses) {
@@ -106,11 +118,7 @@ std::vector<NodeId> recover_cluster(const ClusterDirectory& directory, const Rec
 void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout) {
   const auto deadline = Clock::now() + timeout;
   Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});
-  std::vector<NodeId> node_ids;
-  for (const auto& [node_id, node] : directory.load_nodes()) {
-    node_ids.push_back(node_id);
-    transport.set_peer_address(node_id, node.address.get_peer_address());
-  }
+  const std::vector<NodeId> node_ids = set_peer_addresses(transport, directory);
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     send_member_request(transport, node_ids, MemberRequest::kConfirmDisk);
     const Statuses statuses =
@@ -121,6 +129,27 @@ void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds time
           "the cluster has no quorum after {} s; `dfamin cluster status` names the cause", timeout.count()));
     }
   }
+}
+
+bool await_stored_addition(const ClusterDirectory& directory, NodeId node_id) {
+  const auto deadline = Clock::now() + kAdditionWaitTime;
+  Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});
+  std::vector<NodeId> node_ids = set_peer_addresses(transport, directory);
+  std::erase(node_ids, node_id);
+  for (; Clock::now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
+    const auto reports = call_peers<StoreReport>(transport, node_ids, kStoreQueryMethod,
+                                                 encode_message(StoreQuery()), kCallTimeout);
+    if (reports.empty()) return true;  // They run an earlier release, which stores no records.
+    std::set<NodeId> holders;
+    for (const auto& [holder, report] : reports) {
+      if (report.highest_node_id >= node_id) holders.insert(holder);
+    }
+    if (std::ranges::any_of(holders,
+                            [&](NodeId holder) { return reports.at(holder).members.has_majority(holders); }))
+      return true;
+    std::erase_if(node_ids, [&](NodeId other) { return !reports.contains(other); });
+  }
+  return false;
 }
 
 void request_rebuild_at_start(const NodeConfig& config) {

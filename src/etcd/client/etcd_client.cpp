@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 
 constexpr auto kWriteAttemptTimeout = 3s;
+/// With one member, as in the import of a rebuild, only the timeout of the client applies.
+constexpr auto kOnlyAttemptTimeout = 60s;
 constexpr auto kLargeReadTimeout = 60s;
 constexpr std::chrono::milliseconds kMaxWatchDuration = 60s;
 constexpr int kMaxReadAttemptCount = 3;
@@ -80,10 +82,12 @@ TransactionResult run_read_transaction(EtcdGateway& gateway, const Transaction& 
 }
 
 TransactionResult run_write_transaction(EtcdGateway& gateway, const Transaction& transaction) {
-  MemberReply reply = gateway.call_member("kv/txn", encode_transaction(transaction),
-                                          {.is_idempotent = false,
-                                           .revision_check = RevisionCheck::kLinearizable,
-                                           .attempt_timeout = kWriteAttemptTimeout});
+  const bool has_other_member = gateway.get_endpoints().size() > 1;
+  MemberReply reply =
+      gateway.call_member("kv/txn", encode_transaction(transaction),
+                          {.is_idempotent = false,
+                           .revision_check = RevisionCheck::kLinearizable,
+                           .attempt_timeout = has_other_member ? kWriteAttemptTimeout : kOnlyAttemptTimeout});
   TransactionResult result =
       decode_reply(gateway, reply, [](json& body) { return decode_transaction(body, get_revision(body)); });
   if (transaction.needs_confirmation) {

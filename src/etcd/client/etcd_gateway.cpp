@@ -177,6 +177,7 @@ void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
           return accept_reply();
         }
         is_contradicted = true;
+        has_seen_damage_ = true;
       } catch (const UnavailableError& error) {
         // The endpoints include nodes that have yet to join.
         if (std::exchange(cause, error.what()).empty() && !is_contradicted &&

@@ -64,8 +64,8 @@ class EtcdGateway {
 
   /// Whether no second member answered the latest call of confirm_reply.
   bool lacks_witness() const { return lacks_witness_; }
-  /// Makes lacks_witness true until the next confirmed reply.
-  void record_missing_witness() { lacks_witness_ = true; }
+  /// Returns whether members have contradicted each other since the previous call.
+  bool take_damage_flag() { return has_seen_damage_.exchange(false); }
 
   /// Keeps the current member if it is among `endpoints`. Those of `departing_endpoints` are a last resort.
   void set_endpoints(std::vector<std::string> endpoints,
@@ -113,6 +113,7 @@ class EtcdGateway {
   const bool tracks_history_;
   std::atomic<bool> is_aborted_ = false;
   std::atomic<bool> lacks_witness_ = false;
+  std::atomic<bool> has_seen_damage_ = false;
   std::atomic<std::size_t> voter_count_ = 0;
   std::atomic<Revision> seen_revision_ = 0;
   std::atomic<unsigned> regression_count_ = 0;  // Of consecutive linearizable replies below seen_revision_.

@@ -142,7 +142,8 @@ class BoltFile {
   std::set<std::uint64_t> visited_pages_;
 };
 
-KeyValue decode_key_value(ByteSpan encoded) try {
+/// `write_count` receives the number of writes since the creation of the key.
+KeyValue decode_key_value(ByteSpan encoded, std::int64_t& write_count) try {
   constexpr auto kBytes = protozero::pbf_wire_type::length_delimited;
   constexpr auto kInteger = protozero::pbf_wire_type::varint;
   KeyValue entry;
@@ -157,6 +158,9 @@ KeyValue decode_key_value(ByteSpan encoded) try {
       case protozero::tag_and_type(3, kInteger):
         entry.mod_revision = field.get_int64();
         break;
+      case protozero::tag_and_type(4, kInteger):
+        write_count = field.get_int64();
+        break;
       case protozero::tag_and_type(5, kBytes):
         entry.value = field.get_string();
         break;
@@ -169,6 +173,17 @@ KeyValue decode_key_value(ByteSpan encoded) try {
   throw CorruptDataError(fmt::format("a value of the etcd database is damaged: {}", error.what()));
 }
 
+/// No checksum covers them, and the create_revision is the ID of a job of an earlier release. `content` ends
+/// with the revision of `entry`, and has the previous value of its key unless that was compacted.
+bool has_consistent_revisions(const KeyValue& entry, std::int64_t write_count,
+                              const DatabaseContent& content) {
+  if (entry.mod_revision != content.revision) return false;
+  if (write_count == 1) return entry.create_revision == entry.mod_revision;
+  const auto previous = content.entries.find(entry.key);
+  return previous == content.entries.end() ? entry.create_revision <= entry.mod_revision
+                                           : entry.create_revision == previous->second.create_revision;
+}
+
 }  // namespace
 
 DatabaseContent read_database_file(const std::filesystem::path& path, std::string_view key_prefix) {
@@ -176,9 +191,11 @@ DatabaseContent read_database_file(const std::filesystem::path& path, std::strin
   BoltFile(path).visit_bucket("key", [&](ByteSpan revision_key, ByteSpan value) {
     content.revision =
         static_cast<Revision>(__builtin_bswap64(ByteReader(revision_key).read_value<std::uint64_t>()));
-    KeyValue entry = decode_key_value(value);
+    std::int64_t write_count = 0;
+    KeyValue entry = decode_key_value(value, write_count);
     const bool has_value = revision_key.size() == kRevisionKeySize && !entry.value.empty();
-    const bool is_intact = has_value && remove_checksum(entry);
+    const bool is_intact =
+        has_value && remove_checksum(entry) && has_consistent_revisions(entry, write_count, content);
     content.is_damaged |= has_value && !is_intact;
     if (!entry.key.starts_with(key_prefix)) return;
     content.entries.erase(entry.key);

@@ -12,7 +12,8 @@ namespace dfamin {
 struct DatabaseContent {
   Revision revision = 0;                    ///< Of the latest write of any key.
   std::map<std::string, KeyValue> entries;  ///< By key, without their leases.
-  /// Some value has a wrong checksum, whatever its key and revision. So `entries` may lack any key.
+  /// Some value has a wrong checksum or revision, whatever its key and revision. So `entries` may lack any
+  /// key.
   bool is_damaged = false;
 };
 

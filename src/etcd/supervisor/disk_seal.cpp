@@ -76,8 +76,6 @@ DiskState inspect_seal(const NodeFiles& files) {
 
 void seal_etcd_directory(const NodeFiles& files) { write_seal(files, get_boot_id()); }
 
-void seal_as_rebooted(const NodeFiles& files) { write_seal(files, "none"); }
-
 void renew_seal(const NodeFiles& files, std::uint64_t min_index) {
   const std::optional<nlohmann::json> recorded = read_state_file(files.seal_identity);
   if (recorded && !is_seal_unchanged(files, *recorded) && min_index > 0 &&

@@ -9,7 +9,7 @@
 #pragma once
 
 #include "config/node_files.h"
-#include "etcd/supervisor/start_gate.h"
+#include "etcd/supervisor/voter_report.h"
 
 namespace dfamin {
 
@@ -21,8 +21,6 @@ DiskState inspect_seal(const NodeFiles& files);
 
 /// Declares that the member has forgotten nothing that it acknowledged.
 void seal_etcd_directory(const NodeFiles& files);
-/// Makes the member pass the start gate, also in a later process.
-void seal_as_rebooted(const NodeFiles& files);
 
 /// Seals the directory again if only its metadata has changed: the running member still holds the newest log
 /// file, and that reaches `min_index`.

@@ -240,12 +240,6 @@ void LocalMember::confirm_voters() {
   });
 }
 
-void LocalMember::mark_rebooted() {
-  if (get_report().disk != DiskState::kIntact) return;
-  seal_as_rebooted(files_);
-  update_report([](VoterReport& report) { report.disk = DiskState::kRebooted; });
-}
-
 void LocalMember::record_leader(bool has_leader) {
   RaftLogSummary log = get_report().log;
   if (!has_leader || log.position.index == 0) log = read_raft_log(files_.etcd_directory);

@@ -7,7 +7,7 @@
 #include "base/process.h"
 #include "config/node_files.h"
 #include "etcd/supervisor/etcd_command.h"
-#include "etcd/supervisor/start_gate.h"
+#include "etcd/supervisor/voter_report.h"
 
 namespace dfamin {
 
@@ -49,8 +49,6 @@ class LocalMember {
   void mark_intact();
   /// Clears VoterReport::are_voters_restored.
   void confirm_voters();
-  /// Makes the stopped member pass the start gate.
-  void mark_rebooted();
   void record_leader(bool has_leader);
   void record_members(const std::vector<KnownMember>& members);
   void clear_bootstrap_request() { is_bootstrap_requested_ = false; }

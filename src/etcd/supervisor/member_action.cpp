@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "etcd/supervisor/legacy_start.h"
+
 namespace dfamin {
 namespace {
 
@@ -77,7 +79,10 @@ MemberAction choose_member_action(const MemberObservation& observation) {
   }
   if (observation.cluster.is_connected || std::ranges::any_of(observation.peers, &VoterReport::has_leader))
     return {kLeave, "its directory may be out of date"};
-  const std::optional<std::string> obstacle = find_start_obstacle(self, observation.peers);
+  const std::optional<std::string> obstacle =
+      self.has_stored_records || std::ranges::any_of(observation.peers, &VoterReport::has_stored_records)
+          ? "it joins anew once the other voters have a quorum, or etcd is rebuilt"
+          : find_legacy_start_obstacle(self, observation.peers);
   return obstacle ? MemberAction{kWait, "its directory may be out of date, and " + *obstacle}
                   : MemberAction{kRestart};
 }

@@ -1,13 +1,14 @@
-// What to do with a stopped etcd member. A pure function.
+// What to do with a stopped etcd member. A pure function. Raft assumes that a voter never forgets: one that
+// returns with an old disk could form a quorum with voters that never received a write.
 //
 //   directory              other voters have quorum           they have none
 //   intact                 restart; leave if it keeps exiting restart
-//   rebooted or replaced   leave, then as if empty            restart if find_start_obstacle allows it
+//   rebooted or replaced   leave, then as if empty            wait for a rebuild, or see legacy_start.h
 //   empty                  join as a new learner if desired   wait, unless the whole cluster is new
 //   damaged database       leave, then as if empty            leave, which fails
 #pragma once
 
-#include "etcd/supervisor/start_gate.h"
+#include "etcd/supervisor/voter_report.h"
 
 namespace dfamin {
 

@@ -12,7 +12,7 @@ namespace dfamin {
 enum class MemberRequest : std::uint8_t {
   kConfirmDisk,     ///< The operator states that the disk was not rolled back.
   kConfirmVoters,   ///< See needs_voter_confirmation.
-  kYield,           ///< See list_voters_to_stop.
+  kScrub,           ///< Members have contradicted each other.
   kStopForRemoval,  ///< etcd 3.4 panics if a removed member gets a request.
   kExpectRemoval,   ///< The quorum needs the member until then, so it only gets no more requests.
 };

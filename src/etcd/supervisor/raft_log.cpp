@@ -3,14 +3,12 @@
 // value.
 #include "etcd/supervisor/raft_log.h"
 
-#include <absl/random/random.h>
 #include <isa-l/crc.h>
 
 #include <array>
 #include <fstream>
 #include <optional>
 #include <protozero/pbf_reader.hpp>
-#include <protozero/pbf_writer.hpp>
 #include <set>
 
 #include "base/file.h"
@@ -21,10 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kLengthBits = 56;
-constexpr std::uint64_t kMinTermIncrement = 64;
-constexpr std::uint64_t kMaxTermIncrement = 4096;
 
-enum RecordType : std::uint8_t { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
+enum RecordType : std::uint8_t { kMetadata = 1, kEntry = 2, kChecksum = 4, kSnapshot = 5 };
 
 /// The messages read here have integers in fields 1 to 3 and at most one byte string.
 struct Message {
@@ -64,22 +60,6 @@ std::uint32_t extend_checksum(std::uint32_t checksum, protozero::data_view bytes
   return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~checksum);
 }
 
-/// `state` has the term, the vote and the commit index.
-std::string encode_state_frame(const Message& state, std::uint32_t checksum) {
-  std::string data;
-  for (const unsigned tag : {1U, 2U, 3U}) protozero::pbf_writer(data).add_uint64(tag, state.integers.at(tag));
-  std::string record;
-  protozero::pbf_writer writer(record);
-  writer.add_uint64(1, kState);
-  writer.add_uint32(2, extend_checksum(checksum, data));
-  writer.add_bytes(3, data);
-  const std::uint64_t padding_size = (8 - record.size() % 8) % 8;
-  const std::uint64_t length_word =
-      record.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << kLengthBits);
-  return std::string(reinterpret_cast<const char*>(&length_word), sizeof length_word) + record +
-         std::string(padding_size, '\0');
-}
-
 /// Returns false if the record is damaged.
 bool apply_record(protozero::data_view encoded, std::uint32_t& checksum, RaftLogSummary& summary) try {
   const Message record = parse_message(encoded);
@@ -109,29 +89,6 @@ std::set<fs::path, std::greater<>> list_log_files(const fs::path& etcd_directory
   return files;
 }
 
-struct LogEnd {
-  std::uint64_t offset = 0;  ///< After the last valid record.
-  std::uint32_t checksum = 0;
-  Message state;
-};
-
-LogEnd find_log_end(const File& file) {
-  const std::uint64_t file_size = file.get_size();
-  std::ifstream stream(file.get_path(), std::ios::binary);
-  RaftLogSummary summary;
-  LogEnd end;
-  std::uint32_t checksum = 0;
-  while (const std::optional<std::string> encoded = read_frame(stream, file_size)) {
-    if (!apply_record(*encoded, checksum, summary)) break;
-    // Only its integers are used, which outlive `encoded`.
-    if (const Message record = parse_message(*encoded); record.integers[1] == kState)
-      end.state = parse_message(record.bytes);
-    end.checksum = checksum;
-    end.offset = stream.tellg();
-  }
-  return end;
-}
-
 }  // namespace
 
 RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
@@ -149,21 +106,6 @@ RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
     if (summary.position.index != 0) break;
   }
   return summary;
-}
-
-void raise_raft_term(const fs::path& etcd_directory) {
-  const File file(find_newest_log_file(etcd_directory), O_RDWR);
-  LogEnd end = find_log_end(file);
-  std::array<std::byte, 4096> tail{};
-  std::ifstream(file.get_path(), std::ios::binary)
-      .seekg(static_cast<std::streamoff>(end.offset))
-      .read(reinterpret_cast<char*>(tail.data()), tail.size());
-  // Only etcd can tell a torn record from damage.
-  if (end.state.integers[1] == 0 || tail != decltype(tail){}) return;
-  end.state.integers[1] += absl::Uniform(absl::BitGen(), kMinTermIncrement, kMaxTermIncrement);
-  const std::string frame = encode_state_frame(end.state, end.checksum);
-  file.write_at(end.offset, std::as_bytes(std::span(frame)));
-  file.sync_to_disk();
 }
 
 fs::path find_newest_log_file(const fs::path& etcd_directory) {

@@ -25,11 +25,6 @@ struct RaftLogSummary {
 /// Ignores a torn or damaged record and the rest of its file. etcd may be running.
 RaftLogSummary read_raft_log(const std::filesystem::path& etcd_directory);
 
-/// Raises the term of a stopped member by a random step, unless its log ends in a torn record. If the log was
-/// rolled back, a leader of the later history then cannot take the new entries for its own, and append to
-/// them.
-void raise_raft_term(const std::filesystem::path& etcd_directory);
-
 /// The file that etcd appends to, or an empty path.
 std::filesystem::path find_newest_log_file(const std::filesystem::path& etcd_directory);
 

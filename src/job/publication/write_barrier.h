@@ -1,5 +1,8 @@
 #pragma once
 
+#include <mutex>
+
+#include "cluster/membership/outage_timers.h"
 #include "job/publication/publication_client.h"
 
 namespace dfamin {
@@ -7,25 +10,28 @@ namespace dfamin {
 /// Holds back a node's writes of jobs and of the placement until a publication has completed since its
 /// services started. A rolled-back etcd reuses revisions and epoch numbers, and the records are ordered by
 /// revision, so a write to it could replace a published end, commit or placement. The services restart after
-/// every rollback. Thread-safe.
+/// every rollback. It closes again while no publication completes, because the other nodes may have rebuilt
+/// etcd. Thread-safe.
 class WriteBarrier {
  public:
-  WriteBarrier(Transport& transport, const Membership& membership)
-      : transport_(transport), membership_(membership) {}
+  WriteBarrier(const NodeConfig& config, Transport& transport, const Membership& membership)
+      : timeout_(get_replacement_delay(config)), transport_(transport), membership_(membership) {}
 
-  /// Throws UnavailableError if no publication has completed, and a further one fails.
-  void await_first_publication() {
-    if (has_publication_) return;
-    request_publication(transport_, membership_, {});
-    record_publication();
-  }
+  /// Throws UnavailableError if no publication has completed recently, and a further one fails.
+  void await_recent_publication();
 
-  void record_publication() { has_publication_ = true; }
+  void record_publication() { expiry_time_ = Clock::now() + timeout_; }
 
  private:
+  const Clock::duration timeout_;
   Transport& transport_;
   const Membership& membership_;
-  std::atomic<bool> has_publication_ = false;
+  std::atomic<Clock::time_point> expiry_time_{};
+  const Clock::time_point start_time_ = Clock::now();
+  std::mutex mutex_;  // Guards the members below, which describe the latest failure in a long outage.
+  std::string error_;
+  Revision error_revision_ = 0;  // Of the view.
+  Clock::time_point retry_time_;
 };
 
 }  // namespace dfamin

@@ -194,7 +194,7 @@ bool Scheduler::update_term(const ClusterView& view) {
     return false;
   }
   if (term_.coordinator != *view.coordinator) {
-    write_barrier_.await_first_publication();
+    write_barrier_.await_recent_publication();
     Revision latest_revision = 0;
     for (const KeyValue& entry : node_.etcd.get_prefix(kRecordPrefix).entries) {
       latest_revision = std::max(latest_revision, entry.mod_revision);
@@ -370,7 +370,7 @@ void Scheduler::write_record(Job& job, const std::function<JobRecord()>& make_re
   for (;;) {
     JobUpdate update{.record = make_record(), .conditions = {term_.coordinator.get_fence()}};
     if (update.record->has_epoch()) {
-      write_barrier_.await_first_publication();
+      write_barrier_.await_recent_publication();
       fence_epoch_start(update, term_.snapshot->revision);
     }
     const UpdateOutcome outcome = update_job(node_.etcd, job, std::move(update));

@@ -92,6 +92,7 @@ FAULTS = {
         partial(rebuild_faults.damage_etcd_and_recover, change_disk=rebuild_faults.restore_etcd_directory),
         ("all",), weight=0, needs_backup=True),
     "restart_in_partition": Fault(rebuild_faults.restart_cut_off_nodes, ("voter_majority",), weight=0),
+    "destruction": Fault(rebuild_faults.destroy_nodes, ("minority",), weight=0, destroys_data=True),
     "obsolete_seeds": Fault(membership_faults.restart_with_obsolete_seeds, ("one",), weight=0),
     "relay_partition": Fault(relay_faults.partition_relays, weight=0),
     "drop_relay_requests": Fault(relay_faults.drop_relay_requests, weight=0),

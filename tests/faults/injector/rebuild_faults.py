@@ -4,7 +4,7 @@ import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from .disk_faults import DiskChange, get_backup_path, replace_disks, replace_with_copy
+from .disk_faults import DiskChange, get_backup_path, reinstall_machine, replace_disks, replace_with_copy
 from .machine import Machine
 from .network_faults import partition_nodes
 from .process_faults import kill_nodes
@@ -24,6 +24,13 @@ def damage_etcd_and_recover(testbed: Testbed, node_ids: list[int], change_disk: 
     """The other nodes keep running. The operator accepts no loss."""
     with replace_disks(testbed, node_ids, change_disk):
         testbed.run_cluster_command("recover")
+        yield
+
+
+@contextmanager
+def destroy_nodes(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
+    """The machines return, reinstalled, only after the fault."""
+    with partition_nodes(testbed, node_ids), replace_disks(testbed, node_ids, reinstall_machine):
         yield
 
 

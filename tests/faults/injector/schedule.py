@@ -28,6 +28,7 @@ class FaultStep:
     seconds: float = 0
     requires_progress: bool = False  # The fault also lasts until a new job has been accepted and completed.
     second_step: "FaultStep | None" = None  # Runs while this fault lasts, on other nodes if there are any.
+    rebuild_seconds: float = 0  # The progress check begins this late, because etcd must first be rebuilt.
     delay_seconds: float = 0  # From the trigger to the fault.
 
 

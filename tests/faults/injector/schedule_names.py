@@ -40,6 +40,7 @@ FIRST_RESULT = FaultStep("none", "one", "worker", "immediate", 0, True)
 ETCD_LOSS = FaultStep("erased_etcd", "all_voters", "voter", "commit", 0, True)
 # Its rounds continue after the first commit, so a paused committer has an older round than its successor.
 DEEP_WORKLOAD = "layered --states 120000 --symbols 4 --depth 15000"
+REBUILD_SECONDS = 30  # With the rule `stall`, jobs must advance within 60 s of the fault.
 
 
 def make_reboot_overlap(reboot_scope: str) -> FaultStep:
@@ -104,7 +105,13 @@ NAMED_SCHEDULES = {
     "erased_etcd_with_relays": Schedule(24, 13, (FIRST_RESULT, ETCD_LOSS)),
     "old_etcd": Schedule(25, 5, (FaultStep("old_etcd", "all", "voter", "commit", 0, True),)),
     "cut_off_voter_majority": Schedule(
-        26, 13, (FaultStep("restart_in_partition", "voter_majority", "coordinator", "commit", 20),)),
+        26, 13, (FaultStep("restart_in_partition", "voter_majority", "coordinator", "commit", 20, True,
+                           rebuild_seconds=REBUILD_SECONDS),),
+        cluster_options=ClusterOptions(allows_zones=False)),
+    "destroyed_voters": Schedule(
+        27, 15, (FaultStep("destruction", "minority", "voter", "commit", 0, True,
+                           rebuild_seconds=REBUILD_SECONDS),),
+        cluster_options=ClusterOptions(allows_zones=False)),
     "minority_partition": Schedule(
         4, 5, (FaultStep("partition", "minority", "coordinator", "rounds", 0, True),)),
     "paused_relays": Schedule(

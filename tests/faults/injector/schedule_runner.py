@@ -81,6 +81,7 @@ class ScheduleRunner:
             end_time = time.monotonic() + step.seconds
             if step.second_step:
                 self._inject_fault(step.second_step, [] if step.scope == "all" else node_ids)
+            time.sleep(step.rebuild_seconds)
             start_time = self._history.get_time()
             is_postponed = may_postpone_progress and self._is_rejoin_blocked(node_ids)
             if is_postponed:

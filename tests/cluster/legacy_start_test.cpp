@@ -1,4 +1,4 @@
-#include "etcd/supervisor/start_gate.h"
+#include "etcd/supervisor/legacy_start.h"
 
 #include <gtest/gtest.h>
 
@@ -38,19 +38,18 @@ bool runs_without_write(const VoterReport& voter) {
   return voter.is_running && voter.log.position.index < kWritePosition.index;
 }
 
-/// Lets the first `awake_count` voters consult the gate. The others do not answer.
+/// Lets the first `awake_count` voters decide whether they start. The others do not answer.
 void start_voters(std::vector<VoterReport>& voters, std::size_t awake_count) {
   for (std::size_t index = 0; index < awake_count; ++index) {
     std::vector<VoterReport> peers(voters.begin(), voters.begin() + awake_count);
     peers.erase(peers.begin() + index);
     VoterReport& voter = voters[index];
-    if (voter.is_yielding) continue;
     voter.is_running |= voter.disk == DiskState::kIntact ||
-                        (voter.disk != DiskState::kEmpty && !find_start_obstacle(voter, peers));
+                        (voter.disk != DiskState::kEmpty && !find_legacy_start_obstacle(voter, peers));
   }
 }
 
-TEST(StartGateTest, NoQuorumLacksAnAcknowledgedWriteAndOneFormsWhenAllAnswer) {
+TEST(LegacyStartTest, NoQuorumLacksAnAcknowledgedWriteAndOneFormsWhenAllAnswer) {
   for (unsigned seed = 0; seed < 20'000; ++seed) {
     std::mt19937 random(seed);
     std::vector<VoterReport> voters = generate_voters(random);
@@ -62,49 +61,10 @@ TEST(StartGateTest, NoQuorumLacksAnAcknowledgedWriteAndOneFormsWhenAllAnswer) {
   }
 }
 
-TEST(StartGateTest, RebootedVoterWaitsForSilentOnesOnlyIfAMajorityIsUncertain) {
-  for (unsigned seed = 0; seed < 100; ++seed) {
-    std::mt19937 random(seed);
-    std::vector<VoterReport> voters = generate_voters(random);
-    for (VoterReport& voter : voters) {
-      voter.disk = DiskState::kIntact;
-      voter.log.position = kWritePosition;
-    }
-    voters[0].disk = DiskState::kRebooted;
-    for (std::ptrdiff_t silent_count = 0; silent_count < std::ssize(voters); ++silent_count) {
-      EXPECT_EQ(find_start_obstacle(voters[0], {voters.begin() + 1, voters.end() - silent_count}).has_value(),
-                silent_count + 1 > std::ssize(voters) / 2)
-          << silent_count << " of " << voters.size() << " voters are silent";
-    }
-  }
-}
-
-TEST(StartGateTest, NoQuorumLacksAnAcknowledgedWriteAfterVotersYield) {
-  std::size_t yield_count = 0;
-  for (unsigned seed = 0; seed < 20'000; ++seed) {
-    std::mt19937 random(seed);
-    std::vector<VoterReport> voters = generate_voters(random);
-    start_voters(voters, voters.size());
-    if (voters[0].is_running || voters[0].disk == DiskState::kEmpty) continue;
-    for (const NodeId node_id : list_voters_to_stop(voters[0], {voters.begin() + 1, voters.end()})) {
-      VoterReport& voter = *std::ranges::find(voters, node_id, &VoterReport::node_id);
-      voter.is_running = false;
-      voter.is_yielding = true;
-      voter.disk = std::min(voter.disk, DiskState::kRebooted);
-      ++yield_count;
-    }
-    start_voters(voters, voters.size());
-    for (VoterReport& voter : voters) voter.is_yielding = false;
-    start_voters(voters, voters.size());
-    ASSERT_LE(std::ranges::count_if(voters, runs_without_write), std::ssize(voters) / 2) << "seed " << seed;
-  }
-  EXPECT_GT(yield_count, 1000U);
-}
-
-TEST(StartGateTest, MemberFromBeforeTheGrowthNeverStarts) {
+TEST(LegacyStartTest, MemberFromBeforeTheGrowthNeverStarts) {
   std::vector<KnownMember> members(6);
   for (NodeId node_id = 0; node_id < members.size(); ++node_id) members[node_id].address.id = node_id;
-  std::vector<VoterReport> peers;
+  std::vector<VoterReport> peers{{.node_id = 4}, {.node_id = 5}};
   for (const NodeId node_id : {1, 2, 3})
     peers.push_back(
         {.node_id = node_id, .disk = DiskState::kIntact, .log = {0, {3, 90}}, .members = members});
@@ -112,20 +72,20 @@ TEST(StartGateTest, MemberFromBeforeTheGrowthNeverStarts) {
     for (const int known_count : {1, 3, 5, 6}) {
       const VoterReport self{
           .disk = disk, .log = {0, {2, 5}}, .members = {members.begin(), members.begin() + known_count}};
-      EXPECT_EQ(find_start_obstacle(self, peers).has_value(), known_count < 5) << known_count;
+      EXPECT_EQ(find_legacy_start_obstacle(self, peers).has_value(), known_count < 5) << known_count;
     }
   }
 }
 
-TEST(StartGateTest, RefusesAMemberThatWasReplaced) {
+TEST(LegacyStartTest, RefusesAMemberThatWasReplaced) {
   const VoterReport self{.node_id = 0,
                          .disk = DiskState::kRebooted,
                          .log = {10, {2, 5}},
                          .members = {{{.id = 0}, 10}, {{.id = 1}, 11}}};
   VoterReport peer{.node_id = 1, .disk = DiskState::kIntact, .log = {11, {2, 9}}, .members = self.members};
-  EXPECT_FALSE(find_start_obstacle(self, {peer}));
+  EXPECT_FALSE(find_legacy_start_obstacle(self, {peer}));
   peer.members[0].member_id = 12;
-  EXPECT_TRUE(find_start_obstacle(self, {peer}));
+  EXPECT_TRUE(find_legacy_start_obstacle(self, {peer}));
 }
 
 }  // namespace

@@ -1,7 +1,4 @@
-// When a stopped etcd member may start although the others have no quorum. Pure functions.
-//
-// Raft assumes that a voter never forgets. A voter that returns with an old disk can form a quorum with
-// voters that never received a write, and that quorum loses the write.
+// What the nodes tell each other about their etcd members, and pure functions of such reports.
 #pragma once
 
 #include <optional>
@@ -43,24 +40,14 @@ struct VoterReport {
   std::vector<NodeAddress>
       added_seeds;                   ///< Of `cluster add`, if node.toml may be newer than `recorded_voters`.
   bool are_voters_restored = false;  ///< Even `recorded_voters` is a copy of unknown age.
-  bool is_yielding = false;          ///< See list_voters_to_stop.
+  bool has_stored_records = false;   ///< The node has records from which etcd can be rebuilt.
   bool is_connected = false;         ///< The node holds its lease.
   bool is_vote_overdue = false;      ///< The node reaches a quorum, but its member has long been outside it.
   bool is_voting = false;            ///< The member has a leader, even if the node holds no lease.
   bool is_damaged = false;           ///< The member's database differs from those of the others.
 };
 
-/// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.
-/// `peers` are the reports of the other nodes that answered; none has a leader.
-///
-/// Let q be the quorum size. Call a voter *uncertain* if it did not answer or its disk is not intact:
-/// a reboot can hide a rollback. With fewer than q uncertain
-/// voters, every acknowledged write is in a log that was reported. `self` then starts if its log is the most
-/// complete, so that it lacks no such write, or if it is among the first q voters when those that run come
-/// first and the rest are ordered by log. Voters that hold a write precede those that lack it, so fewer than
-/// q of the latter run, and they cannot elect a leader.
-std::optional<std::string> find_start_obstacle(const VoterReport& self,
-                                               const std::vector<VoterReport>& peers);
+bool has_node(const std::vector<KnownMember>& members, NodeId node_id);
 
 /// Whether only the operator's directory can show that the cluster has not grown since the backup of `self`.
 bool needs_voter_confirmation(const VoterReport& self, const std::vector<VoterReport>& peers);
@@ -68,10 +55,6 @@ bool needs_voter_confirmation(const VoterReport& self, const std::vector<VoterRe
 /// Returns the members of the most recent list, and the nodes that may have become voters after it.
 std::vector<KnownMember> list_possible_members(const VoterReport& self,
                                                const std::vector<VoterReport>& peers);
-
-/// For running voters that elect no leader, because their links are broken. Returns those with the least
-/// complete logs, if `self` may start once they have stopped. They then pass the gate like rebooted voters.
-std::vector<NodeId> list_voters_to_stop(const VoterReport& self, std::vector<VoterReport> peers);
 
 /// Whether the node shows no sign of a working cluster. A reinstalled machine shows none either, so only all
 /// initial voters together prove a first start.

@@ -1,0 +1,55 @@
+#include "node/rebuild_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A letter for each voter: voting, damaged, running without a leader (n), empty, rebooted or silent (-).
+std::chrono::seconds choose_timeout(std::string_view states, std::size_t current_count = 0,
+                                    std::int64_t unpublished_rebuild_count = 0) {
+  StallSurvey survey{
+      .voters = {.addresses = std::vector<NodeAddress>(states.size()), .current_count = current_count},
+      .unpublished_rebuild_count = unpublished_rebuild_count};
+  for (const char state : states) {
+    if (state == '-') continue;
+    VoterReport& report = survey.voter_reports.emplace_back();
+    report.disk = state == 'e' ? DiskState::kEmpty : state == 'r' ? DiskState::kRebooted : DiskState::kIntact;
+    report.is_running = report.disk == DiskState::kIntact;
+    report.is_damaged = state == 'd';
+    report.is_voting = state == 'v' || report.is_damaged;
+  }
+  return std::chrono::duration_cast<std::chrono::seconds>(choose_stall_timeout(survey, 20s));
+}
+
+TEST(RebuildPolicyTest, WaitsLongestForAnEtcdThatShowsNoFault) {
+  for (const char* states : {"rrr", "nnr", "nee", "r--"}) EXPECT_EQ(choose_timeout(states), 5s) << states;
+  for (const char* states : {"---", "n--", "nnn", "ne-", "vvr", "vdd"})
+    EXPECT_EQ(choose_timeout(states), 20s) << states;
+  for (const char* states : {"vvv", "vv-", "vve"}) EXPECT_EQ(choose_timeout(states), 60s) << states;
+}
+
+TEST(RebuildPolicyTest, SlowRebuildsAreRepeatedEverMoreRarely) {
+  EXPECT_EQ(choose_timeout("veeee", 1, 1), 60s);
+  EXPECT_EQ(choose_timeout("neeee", 1, 1), 20s);
+  EXPECT_EQ(choose_timeout("neeee", 1, 3), 60s);
+}
+
+TEST(RebuildPolicyTest, NeedsAStalledMajorityOfBothMemberLists) {
+  StallSurvey survey{.members = {.members = {0, 1, 2}}, .reports = {{0, {30s}}, {1, {19s}}, {3, {30s}}}};
+  EXPECT_FALSE(is_majority_stalled(survey, 20s));
+  survey.reports[1] = {20s};
+  EXPECT_TRUE(is_majority_stalled(survey, 20s));
+  survey.members.previous_members = {2, 3, 4};
+  EXPECT_FALSE(is_majority_stalled(survey, 20s));
+}
+
+TEST(RebuildPolicyTest, FirstMemberOfAnyMajorityAsksWithinTheTimeout) {
+  for (const std::size_t member_count : {1, 31, 400, 1000})
+    EXPECT_LE(get_survey_delay(member_count / 2, member_count), 20s);
+}
+
+}  // namespace
+}  // namespace dfamin
