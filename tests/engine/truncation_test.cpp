@@ -41,14 +41,14 @@ void raise_labels(std::span<Label> labels) {
 
 const TruncationCase kCases[] = {
     {"SweepRounds", {"product", kStateCount, 8, 1, 1.2, 40}, {.min_swept_state_count = 0}},
-    {"RenumberingAndSecondAttempt",
+    {"Renumbering",
      {"ids", kStateCount, 4, 1, 1.2, 1, StateNumbering::kSharded},
-     {.seed = kFirstSeed + 1, .jump_mode = JumpMode::kForced, .renumbering_mode = RenumberingMode::kAlways},
+     {.renumbering_mode = RenumberingMode::kAlways, .min_swept_state_count = 0},
      true},
     {"SweepRoundsAndJumps",
      {"mixed", kStateCount, 4, 1, 1.2, 30, StateNumbering::kDepthFirst},
      {.jump_mode = JumpMode::kForced, .min_swept_state_count = 0, .max_sweep_round_count = 3}},
-    {"RandomTargets", {"random", kStateCount, 3, 1, 1.2}, {}},
+    {"RandomTargetsInASecondAttempt", {"random", kStateCount, 3, 1, 1.2}, {.seed = kFirstSeed + 1}},
 };
 
 INSTANTIATE_TEST_SUITE_P(All, TruncationTest, testing::ValuesIn(kCases),
