@@ -25,35 +25,35 @@ of 1 to 2 million states, so they are rough. The digests and numbering digests w
 
 The program grew from 13.6 to 18.2 MB, with the other changes since 0.4.0, which adds about 4 MB to a process, and `id64` takes about a fifth of the compile time of `src/`.
 
-## What still fails above 2^32 states
-`kMaxJobStateCount` refuses such jobs. Raise it only after this list is empty. No test has run a whole job of that size:
-`tests/id64` has single ranks, parts, hashes and stored formats of up to 2^40 states.
+## Generators
+They are compiled once, and compute states in 64 bits, while their matchers keep 32-bit tables. A second compilation would have needed a third
+dispatch table. Draws below a limit of 2^32 use the old formula, so `test_large_generators.py` can pin the older outputs by their hashes.
+Writing 5 million rows of `product` took 2.5 user seconds in place of 1.7 (single runs), because the rows are narrowed afterwards.
 
-**The bounds are not restated.**
+## Seeing a truncation
+No test can hold 2^32 states, and a small job with 64-bit IDs hides every truncation.
 
-| site | state | change |
-| --- | --- | --- |
-| `verify/kernels/multiset_hash.cpp` | A target is two words, but there are three points: 2^-62 at 2^40 states. | Five points in `id64`. |
-| `verify/kernels/hash_coefficients.h` | The target hashes multiply a whole block by a 32-bit coefficient. The proof requires differences below 2^32. | Two words a block. |
-| `Key` of the rounds | A heavy block has 78 fingerprint bits, which gives no bound at 2^40. | 89 bits above 2^32 states, and 10 retries in place of 6. |
-| `docs/verification.md`, `docs/numbering.md`, `docs/algorithm.md` | All bounds assume 2^32 states. | Recompute. |
-| `docs/storage.md` | The loss probabilities are for 12,800 segments. | They grow in proportion to the segment count. |
+| option | verdict |
+| --- | --- |
+| Sparse IDs | Blocks, output states and counts stay small, and the placement would need holes. |
+| A lower limit for the local types | Also rejects hashes, labels and byte counts. |
+| A *range* of values that count as overflows | Chosen: the upper half of the IDs of a job of 2^18 states on 32 ranks. Local values are below it, and 32-bit hashes nearly always above. |
 
-**These hold an ID in 32 bits.** `narrow_cast` throws, so the job fails and no result is wrong.
+`narrow_cast` subtracts and compares with two variables in place of a constant, only in `id64`. The first runs stopped at six conversions. None was a bug:
+each was guarded by a test of the range, or held a label or a bit mask. The guards now use the same range, so the test also runs their wide branches.
 
-| site | value | change |
-| --- | --- | --- |
-| `refine/hashing/digit_exchange.cpp` | the first state of a range | none if the hash rounds go |
-| `refine/rounds/batch_changes.cpp`, `batch_owner.cpp` | the block of an exact change; `Key::order` as an index | none if the batches go |
-| `generate`, `interchange`, `dfamin verify`, the library's `Table` | all IDs; they refuse a larger state count | **The generators are needed for a large run.** `Permutation`, `RandomStream` and the labels of the deep families assume 32 bits. |
+The test cannot see `+=`, `<<`, a product or `get_low_bits`. For the first three, `clang-query` listed each compound assignment of 64 bits to 32, and each 32-bit shift or product that is
+then widened, in the modules with IDs: 13 lines, all with values of one rank or one group. That was before the sweep rounds got their present split.
 
-**These are correct, but slow or large.**
+## Memory
+`traffic-benchmark` on `ids` with 24 million states and 12 ranks: the heap peaked at 47 bytes a state with 32-bit IDs and a budget of 48, and at 80 with 64-bit IDs and a budget of 76.
+The regions and the delta rows stayed in memory by thresholds that had been fitted to 32-bit IDs, so those now scale with the width.
+At 16 billion states, a chunk of `ids` has 1.2 to 2.9 distinct remote targets a state, and one of `product` 1.0 to 1.3.
 
-- Ranks do not read each other's arrays in place above 2^32 states, because that mode indexes them with 32 bits.
+## What is correct, but slow or large above 2^32 states
+- Ranks do not read each other's arrays in place, because that mode indexes them with 32 bits.
 - A distance jump is skipped if the greatest depth needs over 32 bits.
-- The verifier's dense kernel runs only for an output below 2^32 states.
-- `Placement`, `OutputLayout`, `scan_chunks` and `hash_input` have a value for each chunk of the job: 31 MB at 16 billion states, and 2 GiB at 2^40.
-- `estimate_resources` assumes 32-bit IDs, also for a job with `--id-bits 64`.
-
-**Checks that are missing.** No compiler reports a `<<` that overflows, and nothing forbids a plain `static_cast`. A sanitizer build could
-shrink the limit of `narrow_cast`, `LocalIndex` and `Position` to 2^16, so that a small job finds a global value in a local type.
+- `Placement`, `OutputLayout`, `ChunkTable`, `BlockDirectory`, `SlotTable`, `scan_chunks` and `hash_input` have 4 to 16 bytes for each chunk of the job, most on each rank:
+  2 to 8 MB each at 16 billion states, and 130 to 540 MB at 2^40.
+- A window of a permuted output has up to 3 GiB of targets in place of 1.5, which `download` holds.
+- Text formats, `dfamin verify` and the library's `Table` refuse such automata.

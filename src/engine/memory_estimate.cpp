@@ -29,15 +29,15 @@ std::uint64_t estimate_min_swept_state_count(const InputStatistics& input) {
   return RefineOptions().min_swept_state_count * (may_be_scattered ? kScatteredSweepFactor : 1);
 }
 
-/// The arrays of the states and of the ghosts, which cannot spill. It does not cover a jump.
+/// The arrays of the states and of the ghosts, which cannot spill. Index rounds and jumps adapt to it.
 std::uint64_t estimate_sweep_memory(const InputStatistics& input) {
   // The first patches of a row mostly repeat the targets of its neighbors. Each further one may be a ghost.
   constexpr std::uint64_t kSharedPatchesPerState = 4;
   const std::uint64_t state_count = input.shape.state_count;
   const std::uint64_t id_bytes = input.get_id_bytes();
   const std::uint64_t shared_count = std::min(input.patch_count, kSharedPatchesPerState * state_count);
-  return (17 + 5 * id_bytes) * state_count + id_bytes * shared_count +
-         (5 + 2 * id_bytes) * (input.patch_count - shared_count);
+  // A ghost has 32-bit values in both ID widths.
+  return (17 + 5 * id_bytes) * state_count + 4 * shared_count + 13 * (input.patch_count - shared_count);
 }
 
 }  // namespace
@@ -58,8 +58,11 @@ std::uint64_t estimate_extra_run_bytes(const InputStatistics& input) {
 MemoryEstimate estimate_memory(const InputStatistics& input) {
   const std::uint64_t state_count = input.shape.state_count;
   const std::uint64_t patch_count = input.patch_count;
-  const std::uint64_t search_bytes = estimate_search_memory(state_count, patch_count);
-  const std::uint64_t round_bytes = kRoundMemoryPerState * state_count + kRoundMemoryPerPatch * patch_count;
+  // The figures are for 32-bit IDs, which are half of the bytes.
+  const auto scale_bytes = [&](std::uint64_t bytes) { return bytes * (4 + input.get_id_bytes()) / 8; };
+  const std::uint64_t search_bytes = scale_bytes(estimate_search_memory(state_count, patch_count));
+  const std::uint64_t round_bytes =
+      scale_bytes(kRoundMemoryPerState * state_count + kRoundMemoryPerPatch * patch_count);
   std::uint64_t memory_bytes = std::max(search_bytes, round_bytes);
   if (expects_sweep_rounds(input)) {
     // The buffers of the ranks do not shrink with the input, so it needs no less than the largest unswept

@@ -134,15 +134,16 @@ def test_job_beyond_the_memory_is_refused_with_the_figures(cluster, job_name, tm
 
 
 def test_estimate_counts_64_bit_ids_and_the_remaining_doublings(dfamin, tmp_path):
-    def estimate_cluster(state_count, node_count, *options):
+    def estimate_cluster(state_count, node_count, *options, family="product"):
         path = tmp_path / "part.dfa"
-        dfamin.run("generate", "product", "--states", state_count, "--part", "50001/100000", "-o", path)
+        dfamin.run("generate", family, "--states", state_count, "--part", "50001/100000", "-o", path)
         return dfamin.run_json("estimate", path, "--nodes", node_count, "--memory-mib", 8192, *options)
 
     narrow, wide = (estimate_cluster(2_000_000_000, 200, "--id-bits", bits) for bits in (32, 64))
     assert narrow["memory_bytes_per_node"] < wide["memory_bytes_per_node"]
     assert narrow["remaining_doubling_count"] == 3
     assert estimate_cluster(16_000_000_000, 200)["remaining_doubling_count"] == 0
+    assert estimate_cluster(16_000_000_000, 200, family="ids")["remaining_doubling_count"] == 0
     assert estimate_cluster(16_000_000_000, 100)["remaining_doubling_count"] is None
 
 

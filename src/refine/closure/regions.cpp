@@ -8,7 +8,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// The peak of a round beside the graph and the regions. The graph has left at least as much.
-constexpr std::uint64_t kRoundPeakBytesPerState = 56;
+constexpr std::uint64_t kRoundPeakBytesPerState = 32 + 6 * sizeof(StateId);
 constexpr std::uint64_t kRoundPeakBytesPerGhost = 16;
 /// A closure has the packets of two exchanges, an outbox, its copy in the network, and earlier values.
 constexpr std::uint64_t kBufferCount = 5;

@@ -2,6 +2,7 @@
 
 #include "refine/bitmap.h"
 #include "refine/index/symbol_set_ids.h"
+#include "refine/spilled_arrays.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -183,7 +184,7 @@ void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeInde
   // A patch causes up to two runs.
   input.release_memory(shard,
                        2 * sizeof(PagedBuckets::Value) * shard.chunks.size() * input.get_patches_per_chunk());
-  const std::uint64_t round_bytes = reserved_bytes_per_state * shard.local_state_count;
+  const std::uint64_t round_bytes = scale_to_id_width(reserved_bytes_per_state) * shard.local_state_count;
   std::uint64_t used_bytes = input.get_memory_bytes() + round_bytes;
   for (EdgeIndex& edges : indexes) {
     // The unsorted runs borrow the memory of the rounds, and the index grows as they are released.

@@ -216,7 +216,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope&
   shard.report_step({"jump: depths"});
   if (!exact_depths_) {
     std::uint64_t used_bytes =
-        context_.input.get_memory_bytes() + kDepthBytesPerState * shard.local_state_count;
+        context_.input.get_memory_bytes() + scale_to_id_width(kDepthBytesPerState) * shard.local_state_count;
     for (const EdgeIndex& edges : scope.indexes) used_bytes += edges.get_memory_bytes();
     exact_depths_ = scope.run_without_partition([&] {
       return compute_exact_depths(context_, scope.is_resumed, shard.memory.get_spare_bytes(used_bytes));

@@ -3,6 +3,7 @@
 #include "refine/reachability/order_proof.h"
 #include "refine/reachability/shortcut_schedule.h"
 #include "refine/reachability/tree_search.h"
+#include "refine/spilled_arrays.h"
 #include "shard/shard_io.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -23,7 +24,7 @@ Buffer<SearchDepth> list_proved_depths(const Shard& shard, StateId end_state) {
 /// Collective. Continues from `depths`, and saves its progress.
 void finish_search(const RefineContext& context, std::span<SearchDepth> depths, bool is_resumed) {
   // The depths, the rows without their patches, the frontier, the parents, and a shortcut.
-  constexpr std::uint64_t kSearchBytesPerState = 72;
+  constexpr std::uint64_t kSearchBytesPerState = scale_to_id_width(72);
   const Shard& shard = context.shard;
   shard.report_step({"searching"});
   context.commit_checkpoint();  // Tells the next epoch that the search was interrupted.

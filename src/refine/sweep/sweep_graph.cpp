@@ -8,7 +8,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 /// What the rounds need beside the graph, when none of their steps economizes.
-constexpr std::uint64_t kAmpleBytesPerState = 96;
+constexpr std::uint64_t kAmpleBytesPerState = 64 + 8 * sizeof(StateId);
 constexpr std::uint64_t kAmpleBytesPerGhost = 16;
 
 std::uint64_t count_decoded_bytes(const PackedRows& rows) {
