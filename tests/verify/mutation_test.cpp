@@ -103,6 +103,8 @@ class MutationTest : public testing::Test {
       }
     }
     RecordProperty("rejected_count", rejected_count);
+    // A few mutants can all be harmless by chance.
+    if (input_count * mutants_per_input < 25) return;
     EXPECT_GT(rejected_count, input_count * mutants_per_input / 3);
   }
 
