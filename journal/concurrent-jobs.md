@@ -39,6 +39,24 @@ If the job ends right afterwards, the loss is at most a third of that epoch.
 A draining node says so in its answers to the coordinator's polls, so nothing is written to etcd, and an idle node stops as fast as before. It does not resign as coordinator first: its successor would restart
 all monitors, and when all nodes drain they would pass the role around. `cluster down` sends SIGINT after SIGTERM.
 
+## Measured
+`bench/sharing.py`, with all nodes and clients on four cores of a machine with a load average of 75 to 200. **These runs neither confirm nor refute the targets:** a node had at most a quarter of a core, and a second job takes processor time from the first.
+
+| workload | result | target |
+| --- | --- | --- |
+| 200 jobs of 1,000 to 64,000 states on 16 nodes, two alternating runs | 7.8 and 6.9 a second; 0.3.0 had 5.1 and 6.2 | 4 times 0.3.0 |
+| 60 such jobs beside 16 million states, one run | waits of 6.2 s (median) and 11.8 s (longest); the large job took 1.93 times as long, without a recovery | 2 s; 1.15 |
+| 24 million states on 12 nodes, one drained every 10 s, two runs | 1.53 and 1.18 times as long, with 10 or 11 workers; a node stopped within 5.8 s | 1.5; 20 s |
+| the same with SIGKILL, one run | 1.98 times as long | 1.5 |
+
+In a separate run of 100 small jobs, the cluster used 0.23 processor seconds a job in the nodes, and 0.27 in the nine etcd members. A job spent 2.6 s in its upload, 0.4 s in the queue and 0.7 s running.
+So the control plane of uploads limits the rate there, not the scheduler.
+
+From the detection of a killed worker to the write of the next epoch, the scheduler took 44 ms (median) and at most 119 ms, in 61 recoveries of the fault schedules.
+The replacements cost their time in the engine: the verification took 12 to 17 s in place of 6 to 7, and with SIGKILL the index took 13 s in place of 4.
+
+The simulation also passed with 3,000 seeds in place of its 42.
+
 ## Left open
 - A probe of a paused node blocks the scheduler for up to 6 s, and with it the starts and recoveries of all jobs.
 - The disk rule counts the whole estimate of a running job, although part of it is already written.
