@@ -66,3 +66,10 @@ Processor seconds on 4 nodes of one thread, on a machine with a load of 200 and 
 
 So files by source cost 2.1 times the processor time of dense parts in the sharded numbering, and shuffled ones 4.9 times. The uploader takes about 45 ns a record here: zstd 27%, the entries 15%, page faults and copies 15%.
 Moving its hash table's pointers into registers and its checksum into the reading loop gained about 15%, together with the single frame, in two pairs of runs. I had guessed 15 ns.
+
+On generator B (9 million states, not tuned on), with the records at the target's owner of 8, they took 9.2 bytes a state against 2.4, and 65 processor seconds in all against 29. The digest was that of `minimize`.
+
+## Admission
+
+The first guess counted one patch for each entry. It refused the sharded `ids` on four nodes of 300 MiB, for 969 MB. With a quarter of a patch the job is accepted, and peaks at 219 MB a node. Its small tables
+are not sorted then, so the estimate after the grouping is 797 MB instead of 477: on less memory it would have stalled.

@@ -7,6 +7,7 @@ namespace {
 constexpr std::uint64_t kGroupingMemoryPerState = 80;
 /// A row repeats the targets of earlier rows in a few patches, besides those that are new to its piece.
 constexpr std::uint64_t kRepeatedPatchesPerState = 4;
+constexpr double kMinPatchesPerEntry = 0.25;
 constexpr std::uint64_t kBytesPerPatch = 3;
 
 }  // namespace
@@ -20,7 +21,12 @@ InputStatistics estimate_grouped_input(const ShardStatistics& shards) {
   InputStatistics input{
       {static_cast<StateNumber>(std::clamp<double>(state_count, 1, get_max_state_count(IdWidth::k64))),
        shards.shape.symbol_count}};
-  input.patch_count = std::min(kRepeatedPatchesPerState * input.shape.state_count + shards.entry_count,
+  // Unless the rows are random, sorting them saves most of the entries that a scattered numbering adds.
+  const auto entry_count = static_cast<double>(shards.entry_count);
+  const double patches_per_entry =
+      std::max(kMinPatchesPerEntry, entry_count / static_cast<double>(shards.record_count + 1));
+  input.patch_count = std::min(kRepeatedPatchesPerState * input.shape.state_count +
+                                   static_cast<std::uint64_t>(patches_per_entry * entry_count),
                                input.shape.state_count * input.shape.symbol_count);
   input.input_bytes = std::min(shards.input_bytes, kBytesPerPatch * input.patch_count);
   return input;

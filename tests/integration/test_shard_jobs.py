@@ -8,8 +8,10 @@ import subprocess
 from contextlib import ExitStack
 from dataclasses import replace
 
+import local_cluster
 import pytest
 from local_cluster import wait_until
+from mutant_binary import MUTANT_VARIABLE, Mutant, build_mutant_binary
 from pause_points import JobPause
 from reference_shards import (MAX_ID, SHARD_HEADER, Records, encode_shard, minimize_rows, sum_digest_shares,
                               write_shards)
@@ -160,6 +162,21 @@ def test_job_survives_a_killed_worker_in_each_step(start_cluster, job_name, tmp_
     # The last fault came after the commit of the rows.
     logs = "".join(path.read_text() for path in cluster.directory.glob("*/node.log"))
     assert logs.count("event=shards_grouped") == 1
+
+
+@pytest.mark.compute_bound
+def test_wrong_grouping_is_rejected_and_repeated(start_cluster, job_name, tmp_path, monkeypatch):
+    mutant = Mutant("swapped_targets", "grouping/cluster_grouping.cpp", "if (rows.row_count > 0) writer.add",
+                    "static std::atomic<bool> has_run; "
+                    "if (!has_run.exchange(true)) std::swap(states[1], states[2]);",
+                    "stand for other records")
+    monkeypatch.setattr(local_cluster, "BINARY", build_mutant_binary([mutant], tmp_path))
+    monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
+    cluster = start_cluster(1)
+    records, _ = write_random_shards(tmp_path / "input", 6, 1000, 0)
+    assert cluster.run_json("submit", job_name, "input", "--wait")["attempt"] == 2
+    assert mutant.expected_error in (cluster.directory / "node-0/node.log").read_text()
+    check_download(cluster, job_name, tmp_path, records)
 
 
 def test_estimate_scales_a_sample_of_the_files(dfamin, tmp_path):
