@@ -153,7 +153,7 @@ class IndexRounds {
   RankPartition& partition_;
   Splitter splitter_;
   Fingerprints fingerprints_;
-  Propagator propagator_;
+  ChangePropagator propagator_;
   TreeRound tree_round_;
   JumpPlanner jump_planner_;
   RoundResult last_round_;

@@ -36,9 +36,9 @@ std::span<const ChildChange> distribute_changes(const Shard& shard, const Subscr
 
 }  // namespace
 
-Propagator::Propagator(const RefineContext& context, std::span<EdgeIndex> indexes,
-                       std::optional<Subscriptions> subscriptions, RankPartition& partition,
-                       Fingerprints& fingerprints)
+ChangePropagator::ChangePropagator(const RefineContext& context, std::span<EdgeIndex> indexes,
+                                   std::optional<Subscriptions> subscriptions, RankPartition& partition,
+                                   Fingerprints& fingerprints)
     : context_(context),
       indexes_(indexes),
       partition_(partition),
@@ -47,7 +47,7 @@ Propagator::Propagator(const RefineContext& context, std::span<EdgeIndex> indexe
   if (subscriptions_) fingerprints_.attach_indexes(indexes_);
 }
 
-const Subscriptions& Propagator::index_edges() {
+const Subscriptions& ChangePropagator::index_edges() {
   if (!subscriptions_) {
     subscriptions_ = build_subscriptions(context_, indexes_);
     subscriptions_->release_in_degrees();
@@ -56,7 +56,7 @@ const Subscriptions& Propagator::index_edges() {
   return *subscriptions_;
 }
 
-void Propagator::deliver_messages(PendingMessages pending, const RoundPlan& plan) {
+void ChangePropagator::deliver_messages(PendingMessages pending, const RoundPlan& plan) {
   if (plan.gathers_changes && !subscriptions_) {
     gather_changes(std::exchange(pending.changes, {}));
   } else {
@@ -68,7 +68,7 @@ void Propagator::deliver_messages(PendingMessages pending, const RoundPlan& plan
 
 /// A plain Moore round, in which each state reads the blocks of its targets. The fingerprints equal those
 /// that the edge index gives.
-void Propagator::gather_changes(const ChangePages& changes) {
+void ChangePropagator::gather_changes(const ChangePages& changes) {
   const Shard& shard = context_.shard;
   const std::size_t symbol_count = shard.shape.symbol_count;
   const DistributedArray<StateId> child_indexes(shard);
@@ -107,7 +107,7 @@ void Propagator::gather_changes(const ChangePages& changes) {
   }
 }
 
-void Propagator::send_messages(ChangePages changes, Outbox<BlockMemberCount> member_counts) {
+void ChangePropagator::send_messages(ChangePages changes, Outbox<BlockMemberCount> member_counts) {
   const Shard& shard = context_.shard;
   if (shard.rank_count == 1) {
     for (const Buffer<ChildChange>& page : std::exchange(changes, {})) fingerprints_.add_changes(page);

@@ -7,12 +7,12 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-class Propagator {
+class ChangePropagator {
  public:
   /// Without `subscriptions`, the edges are indexed on demand. The other arguments outlive this object.
-  Propagator(const RefineContext& context, std::span<EdgeIndex> indexes,
-             std::optional<Subscriptions> subscriptions, RankPartition& partition,
-             Fingerprints& fingerprints);
+  ChangePropagator(const RefineContext& context, std::span<EdgeIndex> indexes,
+                   std::optional<Subscriptions> subscriptions, RankPartition& partition,
+                   Fingerprints& fingerprints);
 
   /// Collective. Builds the entries of the edge indexes and the subscriptions, unless they exist.
   const Subscriptions& index_edges();
