@@ -45,9 +45,11 @@ each was guarded by a test of the range, or held a label or a bit mask. The guar
 The test cannot see `+=`, `<<`, a product or `get_low_bits`. For the first three, `clang-query` listed each compound assignment of 64 bits to 32, and each 32-bit shift or product that is
 then widened, in the modules with IDs: 13 lines, all with values of one rank or one group. That was before the sweep rounds got their present split.
 
+A build of the engine with `-O0` crashed in this test: two classes were named `Propagator`, and the linker kept one destructor. Optimized builds inline both.
+
 ## Memory
 `traffic-benchmark` on `ids` with 24 million states and 12 ranks: the heap peaked at 47 bytes a state with 32-bit IDs and a budget of 48, and at 80 with 64-bit IDs and a budget of 76.
-The regions and the delta rows stayed in memory by thresholds that had been fitted to 32-bit IDs, so those now scale with the width.
+The regions and the delta rows stayed in memory by thresholds that had been fitted to 32-bit IDs, so those now scale with the width. The peak is then 75.
 At 16 billion states, a chunk of `ids` has 1.2 to 2.9 distinct remote targets a state, and one of `product` 1.0 to 1.3.
 
 ## What is correct, but slow or large above 2^32 states

@@ -57,11 +57,12 @@ def test_pipe_into_upload_needs_no_temporary_directory(cluster, job_name, tmp_pa
 
 
 @pytest.mark.parametrize("size_change", [-1, -1_000_000, 1])
-def test_piped_table_of_a_wrong_size_adds_no_part(cluster, job_name, size_change):
+def test_piped_table_of_a_wrong_size_adds_no_part(cluster, job_name, tmp_path, size_change):
     table = generate_table("random", "--states", 50_000)
     with cluster.start_process("upload", job_name, "-", stdin=subprocess.PIPE) as upload:
         upload.stdin.buffer.write((table + b"\0")[:len(table) + size_change])
         upload.stdin.close()
         assert upload.wait(TIMEOUT_SECONDS) == 2
-    process = cluster.run("status", job_name, "--json", exit_code=None)
-    assert process.returncode == 2 or json.loads(process.stdout)["uploaded_state_count"] == 0
+    (tmp_path / "input.dfa").write_bytes(table)
+    digest = cluster.run_json("info", tmp_path / "input.dfa")["digest"]
+    cluster.run("submit", job_name, "--expect-input-digest", digest, exit_code=2)
