@@ -74,8 +74,8 @@ std::optional<OutputWindows> fetch_output_windows(ApiClient& client, const JobRe
 
 /// Returns a count of the job's shard files, or 0 if it has none.
 std::uint64_t get_shard_field(const JobResult& result, const char* name) {
-  const nlohmann::json value = result.status.value(name, nlohmann::json());
-  return value.is_null() ? 0 : value.get<std::uint64_t>();
+  const auto field = result.status.find(name);
+  return field == result.status.end() || field->is_null() ? 0 : field->get<std::uint64_t>();
 }
 
 /// A StateIdReader, for the states below `end_state`.
