@@ -34,6 +34,9 @@ struct RefineOptions {
   RegionOptions regions;
   /// The keys of a block that was born with at least this many members may be spread over all ranks.
   std::uint32_t heavy_block_size = 1U << 14;
+  /// A recovery derives the 32-bit child indexes of a sweep round from the distances between siblings. So a
+  /// round with more new blocks than this is committed only with a later one, unless no sweep round follows.
+  std::uint32_t max_resumable_block_count = UINT32_MAX;
   /// A rank sends about this many records in one exchange, at most.
   std::uint32_t batch_record_count = 6U << 20;
   std::uint64_t verification_batch_bytes = 0;  ///< See VerificationTask::batch_bytes.

@@ -212,6 +212,46 @@ TEST(SweepRounds, NumberEquallyAfterCrashesFromTheFirstOperationsOn) {
   EXPECT_THAT(resumed_rounds, testing::IsSupersetOf({1U, 2U, 3U, 4U, 5U}));
 }
 
+TEST(SweepRounds, NeverResumeAfterARoundWithTooManyNewBlocks) {
+  std::uint64_t resumed_count = 0;   // In a sweep round, with such a round among the committed ones.
+  std::uint64_t stable_count = 0;    // The last round of all is such a sweep round.
+  std::uint64_t switched_count = 0;  // Index rounds follow such a round.
+  for_each_seed(kCaseCount / 16, [&](RandomEngine& random) {
+    const Automaton input = make_any_automaton(random);
+    RefineOptions options = choose_sweep_options(random, JumpMode::kAutomatic);
+    SimulatedJob undisturbed(input, 1, random());
+    undisturbed.run_epoch(options);
+    const Checkpoint& expected = undisturbed.get_checkpoint();
+    const std::uint32_t sweep_count =
+        std::min(expected.progress.round, expected.sweep_schedule.first_index_round);
+    if (sweep_count == 0) return;
+    const auto count_new_blocks = [&](std::uint32_t round) {
+      return expected.block_counts[round] - expected.get_first_block(round);
+    };
+    options.max_resumable_block_count = random() % (1 + count_new_blocks(random() % sweep_count));
+    const auto exceeds_limit = [&](std::uint32_t round) {
+      return count_new_blocks(round) > options.max_resumable_block_count;
+    };
+    if (exceeds_limit(sweep_count - 1)) ++(has_index_rounds(expected) ? switched_count : stable_count);
+
+    SimulatedJob job(input, choose_rank_count(random), random(), IdWidth::k64);
+    for (std::uint64_t limit = 8; !job.run_epoch(choose_limits(random, options), limit);
+         limit += 1 + limit / 4) {
+      if (const std::uint32_t round = job.get_checkpoint().progress.round; round > 0 && round < sweep_count) {
+        EXPECT_FALSE(exceeds_limit(round - 1));
+        for (std::uint32_t earlier = 0; earlier < round; ++earlier) resumed_count += exceeds_limit(earlier);
+      }
+      job.change_membership();
+    }
+    expect_minimal_output(job, minimize_with_moore(input));
+    EXPECT_EQ(job.get_checkpoint().block_counts, expected.block_counts);
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
+  });
+  EXPECT_GE(resumed_count, kCaseCount / 1000);
+  EXPECT_GE(stable_count, kCaseCount / 1000);
+  EXPECT_GE(switched_count, kCaseCount / 1000);
+}
+
 TEST(SweepRounds, ResumeAfterDamageToScratchFiles) {
   std::uint32_t error_count = 0;
   for_each_seed(kCaseCount / 20, [&](RandomEngine& random) {

@@ -77,8 +77,7 @@ class SweepRounds {
     states_.values = {};
     rounds_.finish_records([&](LocalIndex index) { return states_.blocks[index]; });
     if (!rounds_.is_last_round(totals_.new_block_count)) push_child_indexes(change_count, raised_count);
-    // A recovery derives the child indexes from the distances between siblings.
-    const bool is_resumable = totals_.new_block_count <= std::uint64_t{kMaxChildIndex};
+    const bool is_resumable = totals_.new_block_count <= context_.options.max_resumable_block_count;
     rounds_.finish_round(totals_.new_block_count, totals_.renumbered_size, is_resumable);
     if (is_resumable && has_long_rounds()) rounds_.log.flush_rounds();
   }
