@@ -79,6 +79,7 @@ void add_generate_command(CLI::App& app) {
       ->expected(1)
       ->check(CLI::IsMember(list_families()));
   command->add_option("--states", generator.state_count, "Number of states of the whole automaton")
+      ->check(CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()).description(""))
       ->required();
   command
       ->add_option("-o,--output", options->output,

@@ -52,7 +52,7 @@ def test_writes_the_last_part_of_the_largest_automaton(dfamin, tmp_path):
     (["tree", "--states", 10], "tree"),
     (["ids", "--states", 0], "state_count is 0"),
     (["ids", "--states", -5], "--states"),
-    (["ids", "--states", 2**32 + 10], "--states"),
+    (["ids", "--states", 2**40 + 1], "state_count is 1099511627777"),
     (["ids", "--states", 10, "--reduction", 1001], "reduction is 1001"),
     (["ids", "--states", 10, "--numbering", "sorted"], "sorted"),
     (["ids", "--states", 10, "--part", "2/2"], "2/2"),
