@@ -46,6 +46,19 @@ and not a 128th, so the local design has more ghosts still: 11 a state. Those ca
 
 docs/numbering.md has the bounds on a wrong decision. At 4.2 million states, hashed `ids` and `mixed` are renumbered; `random`, `sink` and `literal` are not.
 
+### Few symbols
+A run of sharded `ids` with 4.4 billion states and 4 symbols kept its numbering, and ran out of memory in the search's forest. 9 million states of 400 workers, on 64 ranks:
+
+| symbols | `u` | gain by the rule | design | ns | bytes sent | stored | exchanges | heap of the forest |
+| ---: | ---: | ---: | --- | ---: | ---: | ---: | ---: | ---: |
+| 4 | 2.0 | 0.1 | kept | 6,770 | 308 | 47 | 230 | 152 |
+| | | | renumbered | 7,170 | 244 | 50 | 296 | 141 |
+| 8 | 4.2 | 6.3 | kept | 7,060 | 236 | 40 | 191 | 177 |
+| | | | renumbered | 6,330 | 166 | 43 | 247 | 138 |
+
+So that decision was a tie, and a renumbering would not have saved the job. But 8 symbols were wrongly kept, and admission would have assumed that they are renumbered.
+The threshold now falls to 5 with the symbols, and admission applies the same rule before it expects fewer patches of unsorted rows.
+
 ## Each change by itself
 | change | input | before | after |
 | --- | --- | ---: | ---: |

@@ -73,14 +73,26 @@ ResourceEstimate estimate_for_patches(const InputStatistics& input) {
 /// With more patches than this in the user's numbering, the job renumbers the states.
 std::uint64_t bound_copied_patch_count(const InputStatistics& input) {
   const auto sampled_count = static_cast<double>(input.patch_count + input.extra_patch_count);
-  const double bound = kSortedPatchCost * sampled_count +
-                       kRenumberingCostPerRow * static_cast<double>(input.shape.state_count);
+  const double bound = kSortedPatchCost * sampled_count + get_renumbering_cost(input.shape.symbol_count) *
+                                                              static_cast<double>(input.shape.state_count);
   return std::min(static_cast<std::uint64_t>(bound), input.shape.state_count * input.shape.symbol_count);
 }
 
 bool expects_renumbering(const InputStatistics& input) {
   return input.is_permuted || (input.extra_patch_count != 0 &&
                                input.input_bytes >= kMinScatteredRowBytes * input.shape.state_count);
+}
+
+/// Applies the job's rule to the rows of `input`, which are in the user's order.
+bool passes_renumbering_rule(const InputStatistics& input, const InputStatistics& internal) {
+  constexpr double kMaxBytesPerLine = 7;  // Sharded rule sets have 4 to 6.3.
+  const auto get_mean = [&](std::uint64_t count) {
+    return static_cast<double>(count) / static_cast<double>(input.shape.state_count);
+  };
+  const double line_count =
+      std::min(get_mean(input.patch_count), get_mean(input.input_bytes) / kMaxBytesPerLine);
+  return compute_sorting_gain(get_mean(input.patch_count), line_count, get_mean(internal.patch_count)) >=
+         get_renumbering_cost(input.shape.symbol_count);
 }
 
 /// Returns the rows that the job is expected to minimize. Those of a scattered input lose as large a share of
@@ -101,7 +113,8 @@ InputStatistics predict_internal_input(const InputStatistics& input) {
       std::pow(patch_count / (patch_count + static_cast<double>(input.extra_patch_count)), step_count),
       std::min(1.0, static_cast<double>(kMinPatchesPerState * state_count) / patch_count)));
   internal.input_bytes = std::min(input.input_bytes, kBytesPerPatch * internal.patch_count);
-  return internal;
+  // An uploader sorts only rows that have passed the job's rule.
+  return input.is_permuted || passes_renumbering_rule(input, internal) ? internal : input;
 }
 
 /// For a job whose least memory holds only sweep rounds, on the rows `internal`. Its disk figures do not

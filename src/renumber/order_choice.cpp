@@ -152,7 +152,8 @@ bool has_scattered_rows(const Shard& shard, absl::FunctionRef<const DenseRows&(c
   for (const Chunk& chunk : shard.chunks) {
     if (sample.contains_state(chunk.first_state)) add_rows(unpack_chunk(chunk), size);
   }
-  return is_renumbering_profitable(all_reduce_value(shard.communicator, size), /*sorted_patch_count=*/0);
+  return is_renumbering_profitable(all_reduce_value(shard.communicator, size), /*sorted_patch_count=*/0,
+                                   shard.shape.symbol_count);
 }
 
 std::optional<RowOrder> choose_order(const Context& context, const PieceRange& input, bool is_permuted,
@@ -163,7 +164,8 @@ std::optional<RowOrder> choose_order(const Context& context, const PieceRange& i
   SampledRows sample = read_sample(input, is_permuted, visit_piece, chunks, space);
   const auto unsorted = measure_buckets<PackedSize>(context, sample, RowOrder());
   const auto should_sort = [&](std::uint64_t sorted_patch_count) {
-    return mode == RenumberingMode::kAlways || is_renumbering_profitable(unsorted, sorted_patch_count);
+    return mode == RenumberingMode::kAlways ||
+           is_renumbering_profitable(unsorted, sorted_patch_count, context.shard.shape.symbol_count);
   };
   if (!should_sort(0)) return std::nullopt;
 

@@ -42,14 +42,16 @@ std::uint64_t count_sparse_patches(const DenseRows& rows, std::span<const RowOff
 }
 
 double estimate_sorting_gain(const PackedSize& unsorted, std::uint64_t sorted_patch_count) {
-  const auto patch_count = static_cast<double>(unsorted.patch_count);
-  const double cost = patch_count + kLineCost * static_cast<double>(unsorted.line_count);
-  const double saved_share = 1 - kSortedPatchCost * static_cast<double>(sorted_patch_count) / patch_count;
-  return saved_share * cost / static_cast<double>(unsorted.row_count);
+  const auto get_mean = [&](std::uint64_t count) {
+    return static_cast<double>(count) / static_cast<double>(unsorted.row_count);
+  };
+  return compute_sorting_gain(get_mean(unsorted.patch_count), get_mean(unsorted.line_count),
+                              get_mean(sorted_patch_count));
 }
 
-bool is_renumbering_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count) {
-  return estimate_sorting_gain(unsorted, sorted_patch_count) >= kRenumberingCostPerRow;
+bool is_renumbering_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count,
+                               std::uint32_t symbol_count) {
+  return estimate_sorting_gain(unsorted, sorted_patch_count) >= get_renumbering_cost(symbol_count);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

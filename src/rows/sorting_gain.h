@@ -43,6 +43,7 @@ std::uint64_t count_sparse_patches(const DenseRows& rows, std::span<const RowOff
 double estimate_sorting_gain(const PackedSize& unsorted, std::uint64_t sorted_patch_count);
 
 /// Whether renumbering saves at least the work that it costs.
-bool is_renumbering_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count);
+bool is_renumbering_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count,
+                               std::uint32_t symbol_count);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -164,6 +164,14 @@ TEST(AdmissionTest, ExpectsAScatteredInputToLosePatchesOnlyIfASampleGainsSome) {
   }
 }
 
+TEST(AdmissionTest, ChargesAllPatchesOfScatteredRowsThatGainTooLittleForARenumbering) {
+  const std::uint64_t state_count = kLargeShape.state_count;
+  InputStatistics input{{state_count, 8}, 6 * state_count, 24 * state_count};
+  const std::uint64_t expected_bytes = estimate_resources(input).memory_bytes;
+  input.extra_patch_count = 2 * state_count;
+  EXPECT_EQ(estimate_resources(input).memory_bytes, expected_bytes);
+}
+
 TEST(AdmissionTest, SetsDiskAsideForATenthOfTheNodesIfTheMemoryCoversOnlySweepRounds) {
   const auto get_node_bytes = [](std::uint64_t extra_memory_bytes) {
     const ResourceEstimate estimate{
