@@ -10,6 +10,34 @@
 namespace dfamin {
 namespace {
 
+/// Returns the proof for an automaton whose refinement is that of `proof.output`, but `delay` rounds later. A
+/// further symbol replaces the labels 0 and 1: it enters a chain at two different distances from its end.
+Proof delay_proof(const Proof& proof, std::uint32_t delay) {
+  const StateId chain = proof.output.shape.state_count;
+  const auto is_root = [](const Lineage& origin) { return origin.parent == kNoState; };
+  const StateId root = std::ranges::find_if(proof.lineage, is_root) - proof.lineage.begin();
+  std::vector<std::vector<StateId>> rows(chain, {0});
+  std::vector<Lineage> lineage = proof.lineage;
+  for (StateId state = 0; state < chain; ++state) {
+    std::ranges::copy(proof.output.rows.get_row(state), std::back_inserter(rows[state]));
+    rows[state].push_back(chain + delay - proof.output.rows.labels[state] % 2);
+    if (state != root) lineage[state].birth_round += delay;
+  }
+  for (std::uint32_t round = 0; round <= delay; ++round) {
+    rows.emplace_back(rows[0].size(), chain + std::max(round, 1U) - 1)[0] = round == 0 ? 1 : 0;
+    lineage.push_back({root, round});
+  }
+  Automaton input = make_automaton(rows);
+  input.shape.start_state = proof.output.shape.start_state;
+  Proof delayed = claim_minimal(input, std::move(lineage));
+  delayed.rules = proof.rules;
+  for (RoundRule& rule : delayed.rules) rule.round += delay;
+  for (StateId state = 0; state < chain; ++state) {
+    for (CertificateRecord& record : delayed.records[state] = proof.records[state]) record.round += delay;
+  }
+  return delayed;
+}
+
 class MutationTest : public testing::Test {
  protected:
   explicit MutationTest(std::uint32_t shard = 0) : random_(GTEST_FLAG_GET(random_seed) + (shard << 20)) {}
@@ -82,10 +110,17 @@ class MutationTest : public testing::Test {
 
   void compare_verdicts(const std::function<Proof()>& generate, int input_count, int mutants_per_input,
                         bool draws_patches = false) {
+    // A few mutants can all be harmless by chance, so a short series is extended until enough are rejected.
+    constexpr int kMaxExtendedCount = 25;
+    const int min_rejected_count = input_count * mutants_per_input / 3 + 1;
     int rejected_count = 0;
+    const auto needs_mutant = [&](int mutant) {
+      return mutant < mutants_per_input ||
+             (input_count == 1 && mutant < kMaxExtendedCount && rejected_count < min_rejected_count);
+    };
     for (int input = 0; input < input_count; ++input) {
       const Proof original = generate();
-      for (int mutant = 0; mutant < mutants_per_input; ++mutant) {
+      for (int mutant = 0; needs_mutant(mutant); ++mutant) {
         Proof proof = original;
         SCOPED_TRACE(fmt::format("input {}, mutant {}: {}", input, mutant, mutate_proof(proof, random_)));
         if (draw_below(8) == 0) proof.search_depths.clear();
@@ -103,9 +138,32 @@ class MutationTest : public testing::Test {
       }
     }
     RecordProperty("rejected_count", rejected_count);
-    // A few mutants can all be harmless by chance.
-    if (input_count * mutants_per_input < 25) return;
-    EXPECT_GT(rejected_count, input_count * mutants_per_input / 3);
+    EXPECT_GE(rejected_count, min_rejected_count);
+  }
+
+  /// Returns a proof with rules and the labels 0 and 1, whose output has many states.
+  Proof generate_binary_proof() {
+    while (true) {
+      Automaton input = generate_automaton(random_, 60);
+      for (Label& label : input.rows.labels) label %= 2;
+      Proof proof = build_proof(input, draw_rules(random_), random_());
+      if (proof.output.shape.symbol_count <= 4 && proof.lineage.size() >= 10 && !proof.rules.empty())
+        return proof;
+    }
+  }
+
+  /// Returns `original` with another certificate or other targets, all of which are in range.
+  Proof mutate_minimality_proof(const Proof& original) {
+    while (true) {
+      Proof proof = original;
+      mutate_proof(proof, random_);
+      if (std::ranges::max(proof.output.rows.targets) < proof.lineage.size() &&
+          proof.output.shape.start_state < proof.lineage.size() &&
+          (proof.output != original.output || proof.records != original.records ||
+           !std::ranges::equal(std::as_bytes(std::span(proof.lineage)),
+                               std::as_bytes(std::span(original.lineage)))))
+        return proof;
+    }
   }
 
   /// Replaces one segment of `stored` by a copy with one inverted bit.
@@ -151,6 +209,19 @@ TEST_F(MutationTest, AgreesWithNaiveCheckerOnLateRules) {
 
 #ifdef NDEBUG
 // Sanitizer builds are ten times slower.
+
+// A RoundRange does not tell the rounds from 65,535 on apart.
+TEST_P(ShardedMutationTest, AgreesWithNaiveCheckerAroundTheLastRoundOfARange) {
+  const std::uint32_t delay = UINT16_MAX - 6 + GetParam();
+  const Proof original = generate_binary_proof();
+  for (int mutant = 0; mutant < 6; ++mutant) {
+    const Proof proof = delay_proof(mutant == 0 ? original : mutate_minimality_proof(original), delay);
+    StoredProof stored(proof, /*is_remote=*/true);
+    const std::string verdict = get_verdict(stored);
+    ASSERT_EQ(verdict == kAccepted, mutant == 0 || is_valid_proof(proof)) << mutant << ": " << verdict;
+  }
+}
+
 TEST_P(ShardedMutationTest, AgreesWithNaiveCheckerOnLargeInputs) {
   compare_verdicts(50'000, 1, kIdWidth == IdWidth::k64 ? 4 : 25);
 }
