@@ -1,5 +1,7 @@
 #include "compact/file_writer.h"
 
+#include <xxhash.h>
+
 #include "base/parallel.h"
 
 namespace dfamin::compact {
@@ -112,12 +114,13 @@ void FileWriter::write_batch() {
   batch_.clear();
 }
 
-void FileWriter::finish_file(std::uint64_t checksum_seed) {
+void FileWriter::finish_file(std::uint64_t row_digest) {
   write_batch();
   const Bytes tables = encode_rule_tables(attachments_.tables);
   const std::uint64_t tables_offset = records_end_ + layout_.coding.get_max_read_size();
   file_.write_at(tables_offset, tables);
-  Footer footer{tables_offset, tables_offset + tables.size(), attachments_.result_digest, checksum_seed};
+  Footer footer{tables_offset, tables_offset + tables.size(), attachments_.result_digest,
+                XXH3_64bits_withSeed(tables.data(), tables.size(), row_digest)};
   write_checksums(footer);
 }
 

@@ -17,8 +17,9 @@ class FileWriter {
   /// table lacks a nonzero label.
   void add_rows(std::span<const StateNumber> table);
 
-  /// Requires all rows. `checksum_seed` should depend on them, so that no page of another file passes.
-  void finish_file(std::uint64_t checksum_seed);
+  /// Requires all rows. Their `row_digest` and the tables seed the checksums, so that no page of another file
+  /// passes.
+  void finish_file(std::uint64_t row_digest);
 
  private:
   /// The records that one task has made for a range of a batch.

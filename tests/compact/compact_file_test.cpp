@@ -158,6 +158,26 @@ TEST_F(CompactFileTest, DamageAnywhereIsAnError) {
   }
 }
 
+TEST_F(CompactFileTest, RefusesAPageAndItsChecksumFromAFileWithOtherTables) {
+  const Shape shape{10, 2, 0};
+  const auto write_with_rules = [&](RuleId first_rule) {
+    Attachments attachments{{LabelTable()}};
+    for (Label label = 1; label <= 2000; ++label)
+      attachments.tables.label_table->add_rule(label, first_rule + label);
+    attachments.tables.label_table->add_rule(UINT32_MAX, 0);
+    return write_file("a.dfz", shape, 0, generate_rows(shape, 10), attachments);
+  };
+  const std::string other = read_file(write_with_rules(1));
+  const std::string path = write_with_rules(0);
+  const ByteSpan bytes = view_as_bytes(other);
+  const auto footer = ByteReader(bytes.last(sizeof(Footer))).read_value<Footer>();
+  const File file(path, O_WRONLY);
+  file.write_at(kPageSize, bytes.subspan(kPageSize, kPageSize));
+  const std::size_t offset = footer.checksums_offset + sizeof(std::uint64_t);
+  file.write_at(offset, bytes.subspan(offset, sizeof(std::uint64_t)));
+  EXPECT_THROW(read_rows({path}, {}), InvalidInputError);
+}
+
 TEST_F(CompactFileTest, ReadsTheFirstVersion) {
   const Shape shape{100, 40, 7};
   const Rows rows = generate_rows(shape, 100);
