@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "compact/mapped_automaton.h"
 #include "interchange/automaton_writer.h"
 #include "interchange/output_path.h"
 #include "library/boundary.h"
@@ -156,6 +157,8 @@ Table read_table_files(const std::vector<std::filesystem::path>& paths, unsigned
   return convert_errors([&] {
     const std::vector<Part> parts = open_part_files(paths);
     validate_coverage(parts);
+    // The constructor refuses the parts of different results.
+    if (compact::are_compact_files(parts)) const compact::MappedAutomaton automaton(parts);
     require_32_bit_states(parts[0]);
     Table table = allocate_table(parts[0].shape);
     const auto copy_piece = [&](const DenseRows& rows, PackedRows& /*scratch*/, const InputPiece& piece) {

@@ -59,5 +59,16 @@ TEST(CompactAutomatonTest, NamesWhatItCannotAnswer) {
               ThrowsMessage<InputError>(HasSubstr("no rule IDs")));
 }
 
+TEST(CompactAutomatonTest, TableIsNotReadFromAMixOfFormats) {
+  const TemporaryDirectory directory;
+  const std::vector paths{directory.get_path() / "a.dfz", directory.get_path() / "b.dfa"};
+  for (std::uint32_t state = 0; state < paths.size(); ++state) {
+    PartFileWriter writer(paths[state], {{2, 1, 0}, state, 1});
+    writer.add_rows(std::array{state}, std::array{1U});
+    writer.commit_file();
+  }
+  EXPECT_THAT([&] { read_table_files(paths); }, ThrowsMessage<InputError>(HasSubstr("mixes .dfz files")));
+}
+
 }  // namespace
 }  // namespace dfamin
