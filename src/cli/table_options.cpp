@@ -94,7 +94,17 @@ DerivedFiles prepare_output_tables(const Input& input, const TablePaths& tables,
         paths.output);
   }
   if (is_compact) text.attachments.tables = std::move(rules);
+  require_byte_classes(paths.output, text);
   return files;
+}
+
+void require_byte_classes(const std::string& output_path, const TextOptions& text) {
+  const auto& [label_table, byte_classes] = text.attachments.tables;
+  if (!label_table || byte_classes || (!text.has_att_input && text.symbol_names.empty())) return;
+  throw InvalidInputError(fmt::format(
+      "{}: symbols of AT&T text or with names are not numbered by byte, so a .dfz file with rule IDs "
+      "needs --byte-classes; for a job without those, download a .dfa file and convert it",
+      output_path));
 }
 
 void require_known_labels(const TablePaths& paths, const RuleTables& tables, StateNumber first_state,

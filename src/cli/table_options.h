@@ -32,6 +32,9 @@ RuleTables read_input_tables(const Input& input, const TablePaths& paths);
 DerivedFiles prepare_output_tables(const Input& input, const TablePaths& tables, const OutputPaths& paths,
                                    TextOptions& text);
 
+/// Throws InvalidInputError if a scanner of the .dfz output would take bytes for symbols that have names.
+void require_byte_classes(const std::string& output_path, const TextOptions& text);
+
 /// Requires that a label table of `tables` has each nonzero label of the states from `first_state` on.
 void require_known_labels(const TablePaths& paths, const RuleTables& tables, StateNumber first_state,
                           std::span<const Label> labels);

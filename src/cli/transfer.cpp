@@ -211,6 +211,7 @@ void run_download(const TransferOptions& options) {
   TextOptions text = apply_job_symbols(client, result, options.text);
   if (has_compact_extension(options.paths.output))
     text.attachments = {fetch_rule_tables(client, result), result.digest};
+  require_byte_classes(options.paths.output, text);
   validate_state_map(options.paths, text, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
   const DownloadOptions download{

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/local_commands.h"
+#include "cli/table_options.h"
 #include "engine/result_check.h"
 #include "interchange/att.h"
 #include "interchange/input_files.h"
@@ -86,9 +87,29 @@ Input open_output(const VerifyOptions& options, const Input& input) {
   return output;
 }
 
+/// Compares the tables of a .dfz `output`, whose states have `labels`, with those that the input has.
+std::optional<ResultFault> find_table_fault(const RuleTables& expected, const Input& output,
+                                            std::span<const Label> labels) {
+  if (!output.mapped) return std::nullopt;
+  const RuleTables& actual = output.mapped->get_tables();
+  for (const Label label : labels) {
+    if (!expected.label_table || !actual.label_table) break;
+    const std::span expected_rules = expected.label_table->find_rules(label);
+    const std::span rules = actual.label_table->find_rules(label);
+    if (std::ranges::equal(rules, expected_rules)) continue;
+    return ResultFault{"label_table",
+                       fmt::format("label {} of the output has the rules [{}], expected [{}]", label,
+                                   fmt::join(rules, " "), fmt::join(expected_rules, " "))};
+  }
+  if (expected.byte_classes && actual.byte_classes != expected.byte_classes)
+    return ResultFault{"byte_classes", "output does not have the byte classes of the input"};
+  return std::nullopt;
+}
+
 void run_verify(const VerifyOptions& options) {
   Input input = open_automaton(options.inputs, options.text, options.thread_count);
   Input output = open_output(options, input);
+  const RuleTables tables = output.mapped ? read_input_tables(input, {}) : RuleTables();
   Automaton original = take_automaton(input, options.thread_count);
   Automaton result = take_automaton(output, options.thread_count);
   // The tools that write AT&T text, and this program too, renumber its states.
@@ -103,8 +124,10 @@ void run_verify(const VerifyOptions& options) {
       {"numbering_checked", check.should_check_numbering},
       {"minimal_state_count", result.shape.state_count},
       {"digest", format_digest(digest_shape(result.shape) + digest_rows(result.shape, 0, result.rows))}};
+  const std::optional table_fault = find_table_fault(tables, output, result.rows.labels);
   const std::optional fault = find_result_fault(std::move(original), std::move(result), check);
   if (fault) report_fault(*fault, input, options.is_json);
+  if (table_fault) report_fault(*table_fault, input, options.is_json);
   print_report(report, options.is_json);
 }
 

@@ -107,6 +107,31 @@ def test_other_tables_are_refused(cluster, job_name, tmp_path, compact_file):
                                             exit_code=2).stderr
 
 
+@pytest.mark.parametrize(("labels", "classes", "check"), [
+    ("5,50\n6,60\n6,61\n7,70\n", "97,0\n98,1\n", None),
+    ("5,50\n6,60\n", "97,0\n98,1\n", "label_table"),
+    ("5,50\n6,60\n6,61\n", "97,1\n98,0\n", "byte_classes"),
+    ("5,50\n6,60\n6,61\n", None, "byte_classes")])
+def test_verify_compares_the_tables(dfamin, tmp_path, compact_file, labels, classes, check):
+    options = ["--label-table", write_text(tmp_path / "b.csv", labels)]
+    if classes:
+        options += ["--byte-classes", write_text(tmp_path / "c.csv", classes)]
+    dfamin.run("minimize", tmp_path / "a.dfa", "-o", (output := tmp_path / "b.dfz"), *options)
+    report = dfamin.run_json("verify", "--input", compact_file, "--output", output,
+                             exit_code=1 if check else 0)
+    assert report.get("failed_check") == check
+
+
+def test_rules_for_named_symbols_need_byte_classes(dfamin, tmp_path):
+    """A scanner would take each byte for the symbol of that number."""
+    command = ["convert", write_text(tmp_path / "a.att", "0 1 a a\n0 0 b b\n1 1 a a\n1 1 b b\n1\n"),
+               "-o", tmp_path / "a.dfz", "--label-table", write_text(tmp_path / "labels.csv", "1,50\n")]
+    assert "--byte-classes" in dfamin.run(*command, exit_code=2).stderr
+    assert not (tmp_path / "a.dfz").exists()
+    dfamin.run(*command, "--byte-classes", write_text(tmp_path / "classes.csv", "97,0\n98,1\n"))
+    assert list_rules(dfamin, tmp_path / "a.dfz", "ba") == [50]
+
+
 def test_unusable_files_are_named(dfamin, tmp_path, compact_file):
     assert "cannot write" in dfamin.run("convert", compact_file, "-o", tmp_path / "a.dfz.zst",
                                         exit_code=2).stderr
