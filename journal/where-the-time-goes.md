@@ -7,6 +7,8 @@
    the customer's share of 5 million states each are the fewest on which the routes have two hops and the tail has the same form.
 2. **Which steps of the new engine cost most where messages and barriers are real?** The same 100 machines, while there is time to act on the answer.
 3. **Does the new engine keep its gain on the full job?** 400 machines and 2 billion states, the engine before and after, on the same machines.
+4. **Do fewer bytes and less processor time shorten the tail, and what does a sharded numbering add?** Both depend on the hosts and routes of 400 machines. On the same
+   machines: **do 400 nodes keep their leases when they rebuild etcd?** Only that many register at once.
 
 ## The main job at full size
 
