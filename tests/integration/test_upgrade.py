@@ -84,7 +84,9 @@ def check_recorded_jobs(cluster):
         status = cluster.run_json("wait", name)
         assert (status["state"], status["digest"]) == ("complete", digest), name
         assert status["attempt"] <= (2 if name == "running" else 1), name
-        assert status["attempt"] == 1 or status["recoveries"][-1]["resumed_from_round"] == 0, name
+        # The first attempt had committed a round. The second may recover again, as when the job grows.
+        resumed_rounds = [recovery["resumed_from_round"] for recovery in status["recoveries"]]
+        assert status["attempt"] == 1 or 0 in resumed_rounds, name
         output = recorded / f"{name}.dfa"
         cluster.run("download", name, "-o", output)
         assert compute_digest(output, status["digest_formula"]) == digest, name
