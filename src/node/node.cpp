@@ -70,8 +70,10 @@ bool Node::is_healthy() const {
 void Node::collect_garbage() {
   // A new coordinator that most members do not answer must get as far as to resign.
   if (const std::uint64_t count = record_store_.get_activity().completion_count;
-      std::exchange(completion_count_, count) != count && record_store_.get_published_revision() > 0)
-    write_barrier_.record_publication();
+      std::exchange(completion_count_, count) != count && record_store_.get_published_revision() > 0) {
+    write_barrier_.record_publication(record_store_.read_content(
+        [](const StoreContent& content) { return content.state.promise.counter; }));
+  }
   const std::uint64_t end_count = record_store_.get_published_end_count();
   if (std::exchange(collected_end_count_, end_count) == end_count) return;
   EndedJobs ended_jobs;

@@ -17,5 +17,6 @@ dfamin_add_test(job
     simulated_queue.cpp
     slow_node_policy_test.cpp
     upload_committer_test.cpp
+    write_barrier_test.cpp
   LIBRARIES dfamin_node storage_test_cluster
 )

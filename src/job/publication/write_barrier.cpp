@@ -19,7 +19,12 @@ void WriteBarrier::await_recent_publication() {
     if (now >= start_time_ + timeout_) retry_time_ = Clock::now() + timeout_;
     throw;
   }
-  record_publication();
+  expiry_time_ = Clock::now() + timeout_;
+}
+
+void WriteBarrier::record_publication(std::int64_t generation_counter) {
+  if (generation_counter == get_generation_counter(membership_.get_view()->revision))
+    expiry_time_ = Clock::now() + timeout_;
 }
 
 }  // namespace dfamin

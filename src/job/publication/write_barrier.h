@@ -20,7 +20,8 @@ class WriteBarrier {
   /// Throws UnavailableError if no publication has completed recently, and a further one fails.
   void await_recent_publication();
 
-  void record_publication() { expiry_time_ = Clock::now() + timeout_; }
+  /// Has no effect if this node uses the etcd of another generation, as before it learns of a rebuild.
+  void record_publication(std::int64_t generation_counter);
 
  private:
   const Clock::duration timeout_;
