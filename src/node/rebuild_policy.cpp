@@ -9,9 +9,16 @@ using namespace std::chrono_literals;
 
 /// For an etcd that shows no fault, and so may merely be slow.
 constexpr int kWorkingEtcdFactor = 3;
+/// For an etcd that nodes have yet to join, as after a rebuild. One silent node can end its quorum.
+constexpr int kIncompleteEtcdDivisor = 2;
 constexpr std::int64_t kMaxBackoffFactor = 8;
 constexpr Clock::duration kSurveyDelayPerRank = 100ms;
 constexpr Clock::duration kMaxSurveyDelay = 30s;
+
+bool lacks_voters(const StallSurvey& survey) {
+  const std::size_t voter_count = survey.voters.current_count;
+  return voter_count != 0 && voter_count < std::min(survey.members.members.size(), kMaxVoterCount);
+}
 
 }  // namespace
 
@@ -34,6 +41,9 @@ Clock::duration choose_stall_timeout(const StallSurvey& survey, Clock::duration 
     timeout = kMinStallDuration;
   } else if (voting_count >= quorum_size && outdated_count == 0 && !has_damage) {
     timeout *= kWorkingEtcdFactor;
+  } else if (voting_count < quorum_size && survey.voter_reports.size() < address_count &&
+             lacks_voters(survey)) {
+    timeout /= kIncompleteEtcdDivisor;
   }
   // Each further one waits longer, in case the previous ones were only slow.
   return timeout * std::clamp<std::int64_t>(survey.unpublished_rebuild_count, 1, kMaxBackoffFactor);

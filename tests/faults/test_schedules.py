@@ -11,7 +11,7 @@ from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, get_
 # The longest come first.
 SEEDS = ("unequal1", "checkpoint3", "frequent2", "zone1", "tenth1", "adjacent1", "spill6", "renumber4",
          "relay5", "steal2", "sweep2", "phase1", "closure1", "burst1", "long6", "disk1", "memory1", "1", "11",
-         "replace1", "concurrent1")
+         "replace1", "concurrent1", "rebuild104")
 UPGRADE_SEED = "upgrade1"
 MAX_LIGHT_NODE_COUNT = 7
 EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1, "tolerated_reboot_overlap": 1}
@@ -28,6 +28,7 @@ REQUIRED_COVERAGE = {
     "spill6": ["scratch files"],
     "memory1": ["recoveries for lack of memory"],
     "concurrent1": ["lists with concurrent jobs", "recoveries after preemption"],
+    "rebuild104": ["rebuilds"],
     "checkpoint3": ["jobs recomputed"],
 }
 

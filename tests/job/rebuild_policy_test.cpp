@@ -14,6 +14,7 @@ std::chrono::seconds choose_timeout(std::string_view states, std::size_t current
       .voters = {.addresses = std::vector<NodeAddress>(states.size()), .current_count = current_count},
       .unpublished_rebuild_count = unpublished_rebuild_count};
   for (const char state : states) {
+    survey.members.members.insert(survey.members.members.size());
     if (state == '-') continue;
     VoterReport& report = survey.voter_reports.emplace_back();
     report.disk = state == 'e' ? DiskState::kEmpty : state == 'r' ? DiskState::kRebooted : DiskState::kIntact;
@@ -35,6 +36,14 @@ TEST(RebuildPolicyTest, SlowRebuildsAreRepeatedEverMoreRarely) {
   EXPECT_EQ(choose_timeout("veeee", 1, 1), 60s);
   EXPECT_EQ(choose_timeout("neeee", 1, 1), 20s);
   EXPECT_EQ(choose_timeout("neeee", 1, 3), 60s);
+}
+
+TEST(RebuildPolicyTest, SilentVoterOfAnEtcdThatOthersHaveYetToJoinGetsHalfTheTimeout) {
+  EXPECT_EQ(choose_timeout("-eeee", 1), 10s);
+  EXPECT_EQ(choose_timeout("n-nee", 2), 10s);
+  EXPECT_EQ(choose_timeout("-eeee", 1, 3), 30s);
+  EXPECT_EQ(choose_timeout("v-eee", 1), 60s);
+  EXPECT_EQ(choose_timeout("nn---", 5), 20s);
 }
 
 TEST(RebuildPolicyTest, NeedsAStalledMajorityOfBothMemberLists) {

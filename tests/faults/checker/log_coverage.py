@@ -4,6 +4,7 @@ from collections import Counter
 from pathlib import Path
 
 LOG_TEXTS = {
+    "rebuilds": "event=rebuild_finished",
     "scratch files": "event=scratch_file_created",
     "workers of epochs with unequal shares": "has_equal_shares=false",
 }

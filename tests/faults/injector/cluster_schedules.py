@@ -71,6 +71,19 @@ def generate_concurrent_schedule(seed: int) -> Schedule:
                     worker_counts=(1, 1, 2, 3, 4, ALL_WORKERS))
 
 
+def generate_rebuild_schedule(seed: int) -> Schedule:
+    """Concurrent jobs go through rebuilds of etcd, whose first voter fails before all others have joined."""
+    generator = random.Random(seed)
+    steps = (FaultStep("power_loss", "all", "worker", "commit"),
+             FaultStep(generator.choice(SECOND_FAULTS), "one", "rebuilder", "load", 0, True),
+             FaultStep("drain", "minority", generator.choice(ROLES), "commit"),
+             FaultStep("power_loss", "majority", "coordinator", generator.choice(FIRST_TRIGGERS)),
+             generate_short_step(generator))
+    return Schedule(seed, generator.choice((5, 8, 11)), steps, max_priority=2, client_count=4,
+                    worker_counts=(1, 1, 2, 3, 4, ALL_WORKERS), trigger_timeout_seconds=30,
+                    cluster_options=ClusterOptions(allows_zones=False))
+
+
 def generate_unequal_schedule(seed: int) -> Schedule:
     generator = random.Random(seed)
     steps = (FaultStep("none", "one", "worker", "immediate", 0, True),

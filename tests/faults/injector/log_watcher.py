@@ -62,6 +62,7 @@ def matches_trigger(trigger: str, text: str) -> bool:
 class LogWatcher:
     def __init__(self, directory: Path) -> None:
         self.committer = 0  # The node that most recently had rank 0 of a job.
+        self.rebuilder = 0  # The node that most recently rebuilt etcd.
         self._directory = directory
         self._offsets: dict[Path, int] = {}
 
@@ -99,4 +100,6 @@ class LogWatcher:
             self._offsets[path] += len(whole_lines)
             if "event=phase_started" in texts[-1]:
                 self.committer = int(path.stem.removeprefix("node-"))
+            if "event=rebuild_finished" in texts[-1]:
+                self.rebuilder = int(path.stem.removeprefix("node-"))
         return "\n".join(texts)

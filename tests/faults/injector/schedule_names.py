@@ -6,8 +6,8 @@ from dataclasses import replace
 from functools import partial
 
 from .cluster_schedules import (ADJACENT_FAULTS, SCATTERED_FAULTS, generate_concurrent_schedule,
-                                generate_disk_schedule,
-                                generate_large_cluster_schedule, generate_memory_schedule,
+                                generate_disk_schedule, generate_large_cluster_schedule,
+                                generate_memory_schedule, generate_rebuild_schedule,
                                 generate_replacement_schedule, generate_unequal_schedule,
                                 generate_upgrade_schedule)
 from .long_schedule import generate_long_schedule
@@ -30,6 +30,7 @@ GENERATORS_BY_PREFIX: dict[str, Callable[[int], Schedule]] = {
     "spill": generate_spill_schedule, "unequal": generate_unequal_schedule,
     "disk": generate_disk_schedule, "checkpoint": generate_checkpoint_schedule,
     "replace": generate_replacement_schedule, "concurrent": generate_concurrent_schedule,
+    "rebuild": generate_rebuild_schedule,
     "adjacent": partial(generate_large_cluster_schedule, "adjacent_third", ADJACENT_FAULTS),
     "tenth": partial(generate_large_cluster_schedule, "random_tenth", SCATTERED_FAULTS),
     "zone": partial(generate_large_cluster_schedule, "zone", SCATTERED_FAULTS),

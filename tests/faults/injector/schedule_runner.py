@@ -144,7 +144,8 @@ class ScheduleRunner:
     def _select_nodes(self, scope: str, role: str, faulty_nodes: list[int]) -> list[int]:
         candidates = self._testbed.list_other_nodes(faulty_nodes)
         self._random.shuffle(candidates)
-        return select_nodes(self._testbed, candidates, scope, role, self._watcher.committer)
+        return select_nodes(self._testbed, candidates, scope, role, self._watcher.committer,
+                            self._watcher.rebuilder)
 
     def _require_progress(self, start_time: float) -> None:
         timeout = start_time + LIVENESS_TIMEOUT_SECONDS - self._history.get_time()

@@ -5,12 +5,14 @@ import math
 from .testbed import Testbed
 
 
-def select_nodes(testbed: Testbed, candidates: list[int], scope: str, role: str, committer: int) -> list[int]:
+def select_nodes(testbed: Testbed, candidates: list[int], scope: str, role: str, committer: int,
+                 rebuilder: int) -> list[int]:
     """Prefers the `candidates` that have `role`, then earlier ones. With zones, a minority is one zone."""
     coordinator = testbed.cluster_status["coordinator"]
     nodes_with_role = {
         "coordinator": [coordinator],
         "committer": [committer],
+        "rebuilder": [rebuilder],
         "voter": testbed.list_voters(),
         "non_voter": testbed.list_non_voters(),
         "worker": testbed.list_other_nodes([coordinator, committer]),
