@@ -111,6 +111,28 @@ HWY_INLINE void for_each_position(const Bitmap& bitmap, std::size_t count, auto 
   }
 }
 
+/// Replaces `count` `words`, and their padding, by their prefix sums.
+HWY_INLINE void accumulate_words(Block<Word>& words, std::size_t count) {
+  const std::size_t lane_count = simd::Lanes(kWordTag);
+  const WordVector last_lanes = repeat_word(lane_count - 1);
+  const auto select_lanes = [](WordVector vector, WordVector lanes) HWY_ATTR {
+    return simd::TableLookupLanes(vector, simd::IndicesFromVec(kWordTag, lanes));
+  };
+  WordVector totals = simd::Zero(kWordTag);
+  for (std::size_t index = 0; index < count; index += lane_count) {
+    WordVector sums = load_words(&words[index]);
+#pragma GCC unroll 4
+    for (Word distance = 1; distance < lane_count; distance *= 2) {
+      const WordVector lanes =
+          simd::And(simd::Sub(simd::Iota(kWordTag, 0), repeat_word(distance)), last_lanes);
+      sums =
+          simd::Add(sums, simd::IfThenZeroElse(simd::FirstN(kWordTag, distance), select_lanes(sums, lanes)));
+    }
+    simd::Store(simd::Add(sums, totals), kWordTag, reinterpret_cast<SignedWord*>(&words[index]));
+    totals = simd::Add(totals, select_lanes(sums, last_lanes));
+  }
+}
+
 class BlockEncoder {
  public:
   explicit BlockEncoder(std::byte* output) : output_(output) {}
@@ -305,9 +327,7 @@ class BlockDecoder {
     }
     if (transform == kValues) return;
     values[0] = first;
-    Word sum = 0;
-#pragma GCC unroll 8
-    for (std::size_t index = 0; index < count; ++index) values[index] = sum += values[index];
+    accumulate_words(values, count);
   }
 
  private:
