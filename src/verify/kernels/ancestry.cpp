@@ -62,6 +62,21 @@ Buffer<Record> copy_records(const LocalCertificate& certificate, std::span<const
   return records;
 }
 
+/// Returns each of `states` once, in ascending order, with the union of its `ranges`. Replaces each of
+/// `states` by `first_index` plus its index in the result.
+AncestorRequest merge_duplicates(std::span<StateId> states, std::span<const RoundRange> ranges,
+                                 std::uint32_t first_index) {
+  const LookupPlan plan = list_distinct_states(states);
+  const std::span<const std::uint32_t> distinct_indexes = plan.get_request_indexes();
+  AncestorRequest merged{Buffer<StateId>(plan.get_requested_keys())};
+  merged.ranges.assign(merged.states.size(), {});
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    merged.ranges[distinct_indexes[index]].include_range(ranges[index]);
+    states[index] = first_index + distinct_indexes[index];
+  }
+  return merged;
+}
+
 }  // namespace
 
 Ancestry::Ancestry(const Context& context, LocalCertificate certificate)
@@ -109,19 +124,11 @@ CheckedLookup::Message Ancestry::answer_request(std::span<const std::uint32_t> i
           CheckedLookup::Column::wrap_records(std::move(records))};
 }
 
-Ancestry::ParentLevel Ancestry::fetch_level(const AncestorRequest& request, AncestorForest& forest,
-                                            Buffer<std::uint32_t>& indexes) const {
-  const LookupPlan plan = list_distinct_states(request.states);
-  const std::span<const StateId> states = plan.get_requested_keys();
+Ancestry::ParentLevel Ancestry::fetch_level(const AncestorRequest& request, AncestorForest& forest) const {
+  const std::span<const StateId> states = request.states;
+  const std::span<const RoundRange> ranges = request.ranges;
   std::uint32_t node_index = narrow_cast(forest.nodes.size());
   forest.resize_arrays(node_index + states.size(), forest.record_keys.size());
-  Buffer<RoundRange> ranges(states.size(), {});
-  indexes.resize(request.states.size());
-  for (std::size_t index = 0; index < indexes.size(); ++index) {
-    const std::uint32_t distinct_index = plan.get_request_indexes()[index];
-    ranges[distinct_index].include_range(request.ranges[index]);
-    indexes[index] = node_index + distinct_index;
-  }
   Buffer<SearchDepth> range_codes(ranges.size());
   std::ranges::transform(ranges, range_codes.begin(),
                          [&](RoundRange range) { return range.encode_range(range_length_count_); });
@@ -157,25 +164,24 @@ Ancestry::ParentLevel Ancestry::fetch_level(const AncestorRequest& request, Ance
 
 ForestSelection Ancestry::select_states(AncestorRequest request) const {
   ForestSelection selection{shared_forest_};
-  if (shared_forest_) {
-    selection.handles = convert_to_indexes(std::move(request.states));
-  } else {
+  if (!shared_forest_) {
+    AncestorRequest merged = merge_duplicates(request.states, request.ranges, 0);
+    const std::uint32_t selected_count = narrow_cast(merged.states.size());
     AncestorForest forest;
     // Usually enough for all levels.
-    forest.resize_arrays(request.states.size() * 5 / 4, rules_.is_empty() ? 0 : request.states.size() / 2);
+    forest.resize_arrays(std::min<std::size_t>(merged.states.size() * 7 / 4, kHasDistance - 1),
+                         rules_.is_empty() ? 0 : merged.states.size() * 7 / 8);
     forest.resize_arrays(0, 0);
-    ParentLevel level = fetch_level(request, forest, selection.handles);
-    request.states = {};
-    const std::uint32_t selected_count = narrow_cast(forest.nodes.size());
-    Buffer<std::uint32_t> indexes;
+    ParentLevel level = fetch_level(std::exchange(merged, {}), forest);
     for (std::uint32_t distance = 1; !level.children.empty(); ++distance) {
       if (distance > kMaxLineageDepth) reject_depth();
-      ParentLevel next_level = fetch_level(level.request, forest, indexes);
-      for (std::size_t index = 0; index < indexes.size(); ++index) {
-        AncestorNode& child = forest.nodes[level.children[index]];
-        child.parent_index = indexes[index];
-        check_birth(child.birth, forest.nodes[child.parent_index]);
-      }
+      merged = merge_duplicates(level.request.states, level.request.ranges, narrow_cast(forest.nodes.size()));
+      for (std::size_t index = 0; index < level.children.size(); ++index)
+        forest.nodes[level.children[index]].parent_index = narrow_cast(level.request.states[index]);
+      level.request = {};
+      ParentLevel next_level = fetch_level(std::exchange(merged, {}), forest);
+      for (const std::uint32_t index : level.children)
+        check_birth(forest.nodes[index].birth, forest.nodes[forest.nodes[index].parent_index]);
       level = std::move(next_level);
     }
     const std::uint32_t node_count = narrow_cast(forest.nodes.size());
@@ -185,6 +191,7 @@ ForestSelection Ancestry::select_states(AncestorRequest request) const {
     forest.inherit_rules(rules_, 0, selected_count);
     selection.forest = std::make_shared<AncestorForest>(std::move(forest));
   }
+  selection.handles = convert_to_indexes(std::move(request.states));
   selection.forest->add_marks(rules_, request.ranges, selection.handles);
   return selection;
 }

@@ -41,10 +41,8 @@ class Ancestry {
     Buffer<std::uint32_t> children;  ///< The index of each one's child.
   };
 
-  /// Appends a node for each distinct state of `request` to `forest`. Sets `indexes` to the node of each
-  /// state.
-  ParentLevel fetch_level(const AncestorRequest& request, AncestorForest& forest,
-                          Buffer<std::uint32_t>& indexes) const;
+  /// Appends a node for each state of `request` to `forest`. The states are distinct, and ascend.
+  ParentLevel fetch_level(const AncestorRequest& request, AncestorForest& forest) const;
 
   CheckedLookup::Message answer_request(std::span<const std::uint32_t> indexes,
                                         std::span<const SearchDepth> range_codes) const;
