@@ -15,6 +15,11 @@ namespace {
 
 /// The peak of a batch, for each row and each patch of its pieces.
 constexpr std::size_t kBytesPerPatch = 32;
+/// Two batches are in memory at once. With fewer than this many, that would be most of a rank's tasks: their
+/// memory is touched for the first time, and no other rank can steal them.
+constexpr std::size_t kMinBatchCount = 4;
+/// The same applies only to a rank with this many states. Others save the round trips.
+constexpr LocalCount kMinDividedStateCount = 1U << 20;
 
 /// The pieces of a task are those of the input, followed by that of the output, if it has one.
 enum Column : std::uint8_t {
@@ -246,6 +251,7 @@ TaskProcessor ChunkChecker::make_processor(std::size_t batch_bytes) const {
           .process_batch = process_batch,
           .max_batch_patch_count = batch_bytes / 2 / kBytesPerPatch,
           .prepare_theft = append_task_hash,
+          .min_batch_count = context.shard.local_state_count >= kMinDividedStateCount ? kMinBatchCount : 1,
           .finish_batches = [replace_batch] { replace_batch(nullptr); }};
 }
 
