@@ -59,3 +59,18 @@ At 16 billion states, a chunk of `ids` has 1.2 to 2.9 distinct remote targets a 
   2 to 8 MB each at 16 billion states, and 130 to 540 MB at 2^40.
 - A window of a permuted output has up to 3 GiB of targets in place of 1.5, which `download` holds.
 - Text formats, `dfamin verify` and the library's `Table` refuse such automata.
+
+## The first run above 2^32 states ran out of memory
+`ids` with 4.4 billion states, 4 symbols and the `sharded` numbering failed on 108 machines in "finding trees", at twice its admitted memory.
+16 million states on 16 ranks with a budget of 168 bytes a state reproduced a peak of 154.
+
+The first guess was the slices of the contraction. Halving and capping them changed no peak. The cause was the last step of `follow_paths`, which is not
+sliced: each rank receives a link of 52 bytes for each distinct target, in several copies. In a scattered numbering, the share of distinct targets grows with the rank count.
+A rank now withholds its requests if the replies would not fit, and all ranks continue in place. The thresholds also count the ghosts.
+
+| budget, bytes a state | finding trees | path hash | peak of the job | exchanges |
+| --- | --- | --- | --- | --- |
+| 168 | 154 to 93 | 155 to 126 | 155 to 146 | 648 to 740 |
+| 80, then 84 | 100 to 72 | 73 to 77 | 100 to 94 | 1,123 to 1,192 |
+
+The estimate now charges a ghost for each patch of 4 stored bytes or more, which gives 84 bytes a state for this input. The peak of 94 includes the fixed buffers of ranks with only a million states.

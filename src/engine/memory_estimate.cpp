@@ -35,7 +35,11 @@ std::uint64_t estimate_sweep_memory(const InputStatistics& input) {
   constexpr std::uint64_t kSharedPatchesPerState = 4;
   const std::uint64_t state_count = input.shape.state_count;
   const std::uint64_t id_bytes = input.get_id_bytes();
-  const std::uint64_t shared_count = std::min(input.patch_count, kSharedPatchesPerState * state_count);
+  // Targets that take this much do not repeat, so each is a ghost.
+  constexpr std::uint64_t kMinScatteredBytesPerPatch = 4;
+  const bool is_scattered = input.input_bytes >= kMinScatteredBytesPerPatch * input.patch_count;
+  const std::uint64_t shared_count =
+      is_scattered ? 0 : std::min(input.patch_count, kSharedPatchesPerState * state_count);
   // A ghost has 32-bit values in both ID widths.
   return (17 + 5 * id_bytes) * state_count + 4 * shared_count + 13 * (input.patch_count - shared_count);
 }

@@ -9,6 +9,9 @@ namespace {
 constexpr std::chrono::seconds kBlockedTimeout{20};
 
 void log_scratch_file(std::string_view content_name, const std::filesystem::path& path) {
+  // A rank's thread lasts for one epoch, in which it may create hundreds of files a round.
+  thread_local std::set<std::string> logged_names;
+  if (!logged_names.emplace(content_name).second) return;
   spdlog::info("event=scratch_file_created content={} path={}", content_name, path.string());
 }
 

@@ -22,15 +22,15 @@ RegionForest build_region_forest(const Shard& shard, const SweepGraph& graph, co
   ColdStates states = find_cold_states(shard, graph, options, scope);
   shard.report_step({"finding trees"});
   RegionForest forest{.weight_exponents = std::move(states.weight_exponents)};
+  const PathLimits limits = PathLimits::choose_limits(shard, UINT32_MAX, graph.get_memory_bytes());
   Buffer<TreePosition> positions;
   if (scope == ParentScope::kRegions) {
-    positions = find_tree_positions(shard, std::move(states.parents));
+    positions = find_tree_positions(shard, std::move(states.parents), limits);
   } else {
     const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
     if (start.rank == shard.rank) states.degree_widths[start.index] = RootLink::kMaxPriority;
     NestedPositions nested =
-        find_nested_positions(shard, states.parents, states.is_root, std::move(states.degree_widths),
-                              PathLimits::choose_limits(shard));
+        find_nested_positions(shard, states.parents, states.is_root, std::move(states.degree_widths), limits);
     positions = std::move(nested.inner);
     forest.spanning_forest = {std::move(states.parents), std::move(nested.outer)};
   }

@@ -65,7 +65,8 @@ void follow_few_paths(const NodeLayout& layout, const PathLimits& limits, Buffer
   }
 }
 
-/// Collective. Makes all `links` final if they lead to few nodes. Otherwise returns false.
+/// Collective. Makes all `links` final if they lead to few nodes, and their replies fit the memory. Otherwise
+/// returns false.
 template <PathLink Link>
 bool try_follow_target_paths(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links) {
   const Shard& shard = layout.get_shard();
@@ -76,7 +77,11 @@ bool try_follow_target_paths(const NodeLayout& layout, const PathLimits& limits,
   }
   const LookupPlan plan(shard.rank_count, std::exchange(targets, {}), layout.get_locator());
   TargetRequests requests(shard.rank_count);
-  for (const StateId target : plan.get_requested_keys()) requests.add_request(layout.locate_node(target));
+  // In a scattered numbering on many ranks, nearly each link of a rank has its own target.
+  requests.is_withheld = !limits.allows_replies(plan.get_requested_keys().size(), sizeof(Link));
+  if (!requests.is_withheld) {
+    for (const StateId target : plan.get_requested_keys()) requests.add_request(layout.locate_node(target));
+  }
   TargetNodes nodes(shard, limits, std::move(requests), links.size());
   if (nodes.get_load() > 1) return false;
   if (nodes.get_load() == 0) return true;
@@ -110,7 +115,7 @@ void follow_paths(const NodeLayout& layout, const PathLimits& limits, Buffer<Lin
   for (unsigned step = 0; step < kMaxContractionStepCount; ++step) {
     if (contract_links(layout, limits, links, is_unsampled) <= 1) break;
   }
-  // The rare failure is for many short cycles without a sampled node.
+  // It fails for many short cycles without a sampled node, and for scattered links if memory is short.
   if (!try_follow_target_paths(layout, limits, links)) follow_paths_in_place(layout, limits, links, [] {});
 }
 

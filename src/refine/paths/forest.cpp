@@ -105,13 +105,15 @@ NestedPositions find_positions_separately(const Shard& shard, Buffer<StateId>& p
   for (LocalIndex index{}; index < links.size(); ++index)
     links[index] = {parents[index], 1, shard.get_state(index), priorities[index], 0};
   priorities = {};
-  run_with_spilled_buffers(
-      shard, limits.is_memory_short, [&] { follow_paths(NodeLayout(shard), limits, links); }, parents);
-  NestedPositions positions{.outer = Buffer<TreePosition>(links.size())};
-  std::ranges::transform(links, positions.outer.begin(), [](const RootLink& link) {
-    return TreePosition{link.root, link.distance};
-  });
-  links = {};
+  NestedPositions positions;
+  const auto find_outer_positions = [&] {
+    follow_paths(NodeLayout(shard), limits, links);
+    positions.outer.resize(links.size());
+    std::ranges::transform(std::exchange(links, {}), positions.outer.begin(), [](const RootLink& link) {
+      return TreePosition{link.root, link.distance};
+    });
+  };
+  run_with_spilled_buffers(shard, limits.is_memory_short, find_outer_positions, parents);
   Buffer<StateId> inner_parents(parents.size());
   for (std::size_t index = 0; index < parents.size(); ++index)
     inner_parents[index] = is_inner_root.test_bit(index) ? kNoState : parents[index];

@@ -55,30 +55,42 @@ class NodeLayout {
 
 /// Bound the memory and the messages of a rank. They change no result, and most may differ between ranks.
 struct PathLimits {
-  /// `batch_record_count` is that of RefineOptions.
-  static PathLimits choose_limits(const Shard& shard, std::size_t batch_record_count = UINT32_MAX) {
+  /// `batch_record_count` is that of RefineOptions. `graph_bytes` is the memory of the rows and the ghosts.
+  static PathLimits choose_limits(const Shard& shard, std::size_t batch_record_count = UINT32_MAX,
+                                  std::uint64_t graph_bytes = 0) {
     constexpr std::uint64_t kResidentBytesPerState = 28 + 6 * sizeof(StateId);
-    constexpr std::uint64_t kAmpleBytesPerState = 24 + 12 * sizeof(StateId);
-    constexpr std::uint64_t kBytesPerLookup = 80;
+    constexpr std::uint64_t kAmpleBytesPerState = kWordsPerId == 1 ? 72 : 160;
+    constexpr std::uint64_t kBytesPerLookup = 160;         // Half of it in the network and its relays.
+    constexpr std::size_t kMaxSliceSize = 1U << 22;        // A larger one saves no time.
     constexpr std::uint64_t kMaxGatheredCount = 1U << 18;  // About as slow as an exchange.
     // The smallest batch of a job has a 40th of the states, and a 16th of the nodes are sampled.
     constexpr std::size_t kDoubledBatchCount = 4;
     constexpr std::size_t kMinCount = 1U << 14;
     const std::size_t min_count = shard.local_state_count / 8 + kMinCount;
-    const std::size_t spare_count =
-        shard.memory.get_spare_bytes(kResidentBytesPerState * shard.local_state_count) / kBytesPerLookup;
-    return {
-        .slice_size = std::min(std::max(spare_count, min_count), batch_record_count),
-        .max_doubled_count = std::min(min_count, kDoubledBatchCount * batch_record_count),
-        .max_gathered_count = std::min<std::uint64_t>(
-            shard.shape.state_count / shard.rank_count / 8 + kMinCount, kMaxGatheredCount),
-        .is_memory_short = shard.memory.get_spare_bytes(kAmpleBytesPerState * shard.local_state_count) == 0};
+    const std::uint64_t spare_bytes =
+        shard.memory.get_spare_bytes(graph_bytes + kResidentBytesPerState * shard.local_state_count);
+    const std::size_t spare_count = spare_bytes / kBytesPerLookup;
+    return {.slice_size = std::min({std::max(spare_count, min_count), batch_record_count, kMaxSliceSize}),
+            .max_doubled_count = std::min(min_count, kDoubledBatchCount * batch_record_count),
+            .max_gathered_count = std::min<std::uint64_t>(
+                shard.shape.state_count / shard.rank_count / 8 + kMinCount, kMaxGatheredCount),
+            .is_memory_short = shard.memory.get_spare_bytes(graph_bytes + kAmpleBytesPerState *
+                                                                              shard.local_state_count) == 0,
+            .spare_bytes = spare_bytes};
   }
 
   /// Returns the lookups of links of `link_size` bytes in one exchange.
   std::size_t get_slice_size(std::size_t link_size) const {
     constexpr std::size_t kMaxSmallLinkSize = 20;
     return (slice_size * kMaxSmallLinkSize - 1) / std::max(link_size, kMaxSmallLinkSize) + 1;
+  }
+
+  /// Whether a rank can receive `count` links of `link_size` bytes in one exchange.
+  bool allows_replies(std::size_t count, std::size_t link_size) const {
+    // A link exists at its owner, in the network, in a message and in the merged result.
+    constexpr std::size_t kCopyCount = 4;
+    constexpr std::size_t kRequestBytes = 32;
+    return count <= max_doubled_count || count * (kRequestBytes + kCopyCount * link_size) <= spare_bytes;
   }
 
   /// Returns the least multiple of `max_doubled_count` that is not below `node_count`.
@@ -94,6 +106,7 @@ struct PathLimits {
   std::uint64_t max_forwarded_count = 1U << 20;
   /// Whether a large link for each state fits only if other arrays are in scratch files.
   bool is_memory_short = false;
+  std::uint64_t spare_bytes = UINT64_MAX;  ///< Beside a large link for each state.
 };
 
 inline std::uint64_t find_max_summary(std::span<const Summary> summaries, std::size_t index) {

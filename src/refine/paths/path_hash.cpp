@@ -43,14 +43,15 @@ std::span<const Slot> PathHash::find_targets(const Chunk& chunk, std::size_t lan
 }
 
 void PathHash::cache_targets() {
-  constexpr std::uint64_t kAmpleBytesPerState = 96;
+  constexpr std::uint64_t kAmpleBytesPerState = 48 + 12 * sizeof(StateId);
   // More would exceed the peak of the split, and so touch fresh pages.
   constexpr std::uint64_t kMaxCachedBytesPerState = 6 * sizeof(Slot);
   std::uint64_t cached_bytes_per_state = 0;
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
     if (cached_bytes_per_state == kMaxCachedBytesPerState ||
-        shard_.memory.get_spare_bytes((kAmpleBytesPerState + cached_bytes_per_state) *
-                                      shard_.local_state_count) == 0)
+        shard_.memory.get_spare_bytes(graph_.get_memory_bytes() +
+                                      (kAmpleBytesPerState + cached_bytes_per_state) *
+                                          shard_.local_state_count) == 0)
       return;
     if (!cached_targets_[lanes_[lane].symbol].empty()) continue;
     Buffer<Slot> targets(shard_.local_state_count);

@@ -24,7 +24,8 @@ TargetNodes::TargetNodes(const Shard& shard, const PathLimits& limits, TargetReq
   }
 
   Delivery<LocalIndex> delivery = exchange_records(
-      shard.communicator, outbox, {.summary = {get_node_count(), limits.compute_load(get_node_count())}});
+      shard.communicator, outbox,
+      {.summary = {get_node_count(), requests.is_withheld ? 2 : limits.compute_load(get_node_count())}});
   load_ = find_max_summary(delivery.summaries, kLoad);
   std::vector<StateId> first_nodes{0};
   for (const Summary& summary : delivery.summaries)

@@ -25,6 +25,7 @@ struct TargetRequests {
 
   Outbox<Target> messages;
   Buffer<std::uint16_t> owners;  ///< By request.
+  bool is_withheld = false;      ///< The requests would not fit, so the load must exceed 1.
 };
 
 /// Makes the elements that any rank requests the nodes of a smaller graph. No path passes through the other

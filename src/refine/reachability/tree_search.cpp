@@ -221,7 +221,8 @@ class TreeSearch {
                          : RootLink{kNoState, 0, state, RootLink::kMaxPriority, depths_[index]};
     }
     run_with_spilled_buffers(
-        shard_, is_memory_short_, [&] { follow_paths(context_, links); }, parents_, depths_);
+        shard_, is_memory_short_, [&] { follow_paths(NodeLayout(shard_), limits_, links); }, parents_,
+        depths_);
     Buffer<SearchDepth> offers(links.size());
     std::ranges::transform(links, offers.begin(), [](const RootLink& link) -> SearchDepth {
       return link.root_priority != 0 ? SearchDepth{link.distance} : kUnvisitedDepth;
@@ -288,7 +289,9 @@ class TreeSearch {
   const RefineContext& context_;
   const Shard& shard_;
   const SweepGraph& graph_;
-  bool is_memory_short_ = PathLimits::choose_limits(shard_).is_memory_short;
+  PathLimits limits_ =
+      PathLimits::choose_limits(shard_, context_.options.batch_record_count, graph_.get_memory_bytes());
+  bool is_memory_short_ = limits_.is_memory_short;
   Buffer<StateId> parents_;
   Buffer<TreePosition> positions_;  ///< `root` is kNoState once the tree is visited.
   Buffer<SearchDepth> depths_;

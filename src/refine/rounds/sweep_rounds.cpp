@@ -94,14 +94,17 @@ class SweepRounds {
     const PathHash hash(shard_, graph_, states_, lanes);
     CertificateRecorder& recorder = rounds_.recorder;
     recorder.start_round(JumpRule::kPathHash, hash.get_lanes());
-    return hash.compute_terms(PathLimits::choose_limits(shard_, context_.options.batch_record_count),
-                              [&](std::uint32_t lane, LocalIndex index, std::uint64_t value) {
-                                ++path_value_count_;
-                                if (!states_.is_alone(index))
-                                  recorder.add_record(RecordKind::kAddend, states_.blocks[index],
-                                                      states_.child_indexes[index]);
-                                recorder.stage_value(index, value, narrow_cast<std::uint16_t>(lane));
-                              });
+    return hash.compute_terms(
+        PathLimits::choose_limits(
+            shard_, context_.options.batch_record_count,
+            graph_.get_memory_bytes() +
+                sizeof(ChildIndex) * (graph_.get_slot_count() - shard_.local_state_count)),
+        [&](std::uint32_t lane, LocalIndex index, std::uint64_t value) {
+          ++path_value_count_;
+          if (!states_.is_alone(index))
+            recorder.add_record(RecordKind::kAddend, states_.blocks[index], states_.child_indexes[index]);
+          recorder.stage_value(index, value, narrow_cast<std::uint16_t>(lane));
+        });
   }
 
   bool has_long_rounds() const {
