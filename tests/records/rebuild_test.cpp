@@ -141,6 +141,21 @@ TEST_F(RebuildTest, OnlyTheOperatorGivesUpMostDisks) {
   finish_rebuild({nodes_, make_options()}, nodes_);
 }
 
+TEST(ForkRebuildTest, OnlyTheOperatorMergesForksThatHaveEachChangedTheirMembers) {
+  const auto finish_survey = [](bool is_automatic) {
+    std::map<NodeId, StoreReport> reports;
+    for (const NodeId node : {0, 1}) {
+      reports[node] = {.state = {.is_complete = true, .disk = DiskState::kIntact},
+                       .members = {.members = {node}, .changes = {2, {5, 6 + node}}}};
+    }
+    RebuildOptions options = make_options();
+    options.is_automatic = is_automatic;
+    Rebuild({0, 1}, options).finish_step(reports);
+  };
+  EXPECT_THROW(finish_survey(/*is_automatic=*/true), RebuildRefusedError);
+  EXPECT_NO_THROW(finish_survey(/*is_automatic=*/false));
+}
+
 TEST(MemberListOrderTest, OnlyTheRebuildOfAnOperatorOverrulesALaterChange) {
   const MemberList grown{.members = {0, 1, 2}, .changes = {2, {5, 6}}};
   MemberList rebuilt{.generation = {1, 9}, .members = {0}, .changes = {1, {5}}};
