@@ -6,7 +6,7 @@ from .testbed import Testbed
 
 
 def select_nodes(testbed: Testbed, candidates: list[int], scope: str, role: str, committer: int,
-                 rebuilder: int) -> list[int]:
+                 rebuilder: int = 0) -> list[int]:
     """Prefers the `candidates` that have `role`, then earlier ones. With zones, a minority is one zone."""
     coordinator = testbed.cluster_status["coordinator"]
     nodes_with_role = {
