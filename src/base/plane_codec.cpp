@@ -226,7 +226,9 @@ class BlockEncoder {
     constexpr simd::Rebind<std::uint8_t, WordTag> kNarrowTag;
     const std::size_t count = count_;
     const Word* residuals = residuals_;
-    std::fill_n(&widths_[pad_count(count) - kGroupSize], kGroupSize, 0);
+    constexpr simd::CappedTag<std::int8_t, 64> kCountTag;
+    for (std::size_t index = 0; index < kPlaneBlockSize; index += simd::Lanes(kByteTag))
+      simd::Store(simd::Zero(kByteTag), kByteTag, &widths_[index]);
     WordVector max_widths = simd::Zero(kWordTag);
     for (std::size_t index = 0; index < count; index += simd::Lanes(kWordTag)) {
       const WordVector widths = estimate_widths(load_words(residuals + index));
@@ -240,9 +242,13 @@ class BlockEncoder {
     std::size_t best = get_plane_bits(max_width) << 8 | max_width;
     for (unsigned width = max_width; width-- > 0;) {
       std::size_t exception_count = 0;
-      for (std::size_t index = 0; index < count_; index += simd::Lanes(kByteTag))
-        exception_count +=
-            simd::CountTrue(kByteTag, find_greater(simd::Load(kByteTag, &widths_[index]), width));
+      // Covers a whole block, so that the loop is unrolled.
+#pragma GCC unroll 8
+      for (std::size_t index = 0; index < kPlaneBlockSize; index += simd::Lanes(kCountTag)) {
+        const auto widths = simd::Load(kCountTag, reinterpret_cast<const std::int8_t*>(&widths_[index]));
+        exception_count += simd::CountTrue(
+            kCountTag, simd::Gt(widths, simd::Set(kCountTag, static_cast<std::int8_t>(width))));
+      }
       const std::size_t bit_count = get_plane_bits(width) + kExceptionHeaderBits +
                                     8 * std::min(exception_count, get_bitmap_size(count_)) +
                                     exception_count * (max_width - width + kExceptionPenaltyBits);
