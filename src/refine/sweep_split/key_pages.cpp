@@ -13,6 +13,8 @@ constexpr std::uint64_t kMaxSliceCount = 64;
 constexpr std::size_t kMinPageKeyCount = 1U << 17;
 constexpr std::size_t kMaxPageKeyCount = 1U << 19;
 constexpr std::size_t kPageKeysPerMessage = 320;
+/// A page can have all states of a rank. One growing array would be copied, and would touch fresh memory.
+constexpr std::size_t kGroupStateCount = 1U << 15;
 /// If combining removes under this fraction of the keys of a page, the next pages omit it.
 constexpr std::size_t kMinCombinedDivisor = 16;
 constexpr std::uint32_t kUncombinedPageCount = 3;
@@ -46,7 +48,7 @@ KeyPages::KeyPages(const Shard& shard, const RefineOptions& options, const Block
 
 void KeyPages::add_states(std::span<const SweepKey> keys, const std::uint32_t* indexes) {
   if (table_.get_keys().size() + keys.size() > max_page_key_count_ ||
-      states_.size() + keys.size() > max_page_state_count_)
+      page_state_count_ + keys.size() > max_page_state_count_)
     close_page();
   std::array<std::uint32_t, KeyTable::kMaxBatchSize> key_indexes;
   if (uncombined_page_count_ == 0) {
@@ -55,8 +57,12 @@ void KeyPages::add_states(std::span<const SweepKey> keys, const std::uint32_t* i
     table_.append_keys(keys, key_indexes.data());
   }
   find_streams(table_.get_keys().subspan(key_positions_.size()));
-  states_.resize(states_.size() + keys.size());
-  KeyedState* states = states_.end() - keys.size();
+  if (state_groups_.empty() || state_groups_.back().size() + keys.size() > kGroupStateCount)
+    state_groups_.emplace_back().reserve(std::min(kGroupStateCount, max_page_state_count_));
+  Buffer<KeyedState>& group = state_groups_.back();
+  group.resize(group.size() + keys.size());
+  page_state_count_ += keys.size();
+  KeyedState* states = group.end() - keys.size();
   for (std::size_t item = 0; item < keys.size(); ++item)
     states[item] = std::bit_cast<KeyedState>(pack_pair(key_indexes[item], indexes[item]));
 }
@@ -64,7 +70,7 @@ void KeyPages::add_states(std::span<const SweepKey> keys, const std::uint32_t* i
 void KeyPages::finish_keys() {
   close_page();
   table_ = {};
-  states_ = {};
+  state_groups_.clear();
   key_positions_ = {};
   sorted_keys_ = {};
 }
@@ -78,13 +84,13 @@ void KeyPages::for_each_section(const Page& page, std::uint32_t slice, Rank rece
 }
 
 void KeyPages::close_page() {
-  if (states_.empty()) return;
+  if (page_state_count_ == 0) return;
   const std::size_t key_count = table_.get_keys().size();
   key_count_ += key_count;
-  touched_count_ += states_.size();
+  touched_count_ += page_state_count_;
   if (uncombined_page_count_ != 0) {
     --uncombined_page_count_;
-  } else if (states_.size() - key_count < key_count / kMinCombinedDivisor) {
+  } else if (page_state_count_ - key_count < key_count / kMinCombinedDivisor) {
     uncombined_page_count_ = kUncombinedPageCount;
   }
 
@@ -94,16 +100,18 @@ void KeyPages::close_page() {
     page.slices.push_back(encode_slice(page, slice));
   const std::uint32_t* positions = key_positions_.data();
   std::uint32_t seen_count = 0;
-  std::ranges::transform(states_, states_.begin(), [&](KeyedState state) {
-    const auto is_first = static_cast<std::uint32_t>(state.key_index == seen_count);
-    seen_count += is_first;
-    return std::bit_cast<KeyedState>(
-        pack_pair(positions[state.key_index] | (1 - is_first) << 31, state.index));
-  });
-  const std::size_t state_count = states_.size();
-  states_.shrink_to_fit();
-  page.states = store_.store_values(std::move(states_));
-  states_.reserve(state_count + KeyTable::kMaxBatchSize);
+  for (Buffer<KeyedState>& group : state_groups_) {
+    std::ranges::transform(group, group.begin(), [&](KeyedState state) {
+      const auto is_first = static_cast<std::uint32_t>(state.key_index == seen_count);
+      seen_count += is_first;
+      return std::bit_cast<KeyedState>(
+          pack_pair(positions[state.key_index] | (1 - is_first) << 31, state.index));
+    });
+    group.shrink_to_fit();
+    page.state_groups.push_back(store_.store_values(std::move(group)));
+  }
+  state_groups_.clear();
+  page_state_count_ = 0;
   key_positions_.clear();
   table_.clear_keys();
 }
@@ -216,7 +224,7 @@ void KeyPages::apply_assignments(PageVisitor visit) {
     assignments.reserve(page.key_offsets.back());
     for (PageSlice& slice : std::span(page.slices).subspan(1))
       assignments.append(slice.assignments.take_values());
-    visit(page.states.take_values(), assignments);
+    for (StoredBuffer<KeyedState>& group : page.state_groups) visit(group.take_values(), assignments);
   }
 }
 

@@ -30,7 +30,7 @@ struct SliceRange {
 /// page keeps until the assignments arrive can spill.
 class KeyPages {
  public:
-  /// Receives the touched states of a page, in ascending order, and the assignments of their keys.
+  /// Receives some touched states of a page, in ascending order, and the assignments of the page's keys.
   using PageVisitor = absl::FunctionRef<void(std::span<const KeyedState>, std::span<const SweepAssignment>)>;
 
   /// The arguments outlive this object.
@@ -59,7 +59,7 @@ class KeyPages {
   /// Reads a section of assignments for each section of take_messages. Throws CorruptDataError.
   void read_replies(SliceRange slices, std::span<ByteReader> replies);
 
-  /// Calls `visit` with each page, and frees it. Requires the replies to all slices.
+  /// Calls `visit` with all touched states, and frees the pages. Requires the replies to all slices.
   void apply_assignments(PageVisitor visit);
 
  private:
@@ -73,7 +73,7 @@ class KeyPages {
   struct Page {
     Buffer<std::uint32_t> key_offsets;  ///< By stream, and then the key count.
     std::vector<PageSlice> slices;
-    StoredBuffer<KeyedState> states;
+    std::vector<StoredBuffer<KeyedState>> state_groups;
   };
 
   std::uint32_t get_stream(std::uint32_t slice, Rank receiver) const {
@@ -101,7 +101,8 @@ class KeyPages {
   std::uint32_t uncombined_page_count_ = 0;  ///< This many pages, from the open one on, skip the table.
   // Of the open page.
   KeyTable table_;
-  Buffer<KeyedState> states_;
+  std::vector<Buffer<KeyedState>> state_groups_;
+  std::size_t page_state_count_ = 0;
   Buffer<std::uint32_t> stream_sizes_;
   Buffer<std::uint32_t>
       key_positions_;  ///< By key: its stream, and after sort_by_stream its index in their order.
