@@ -75,3 +75,17 @@ rejected: the slowest rank starts its write last, so it would cost about 0.25 s 
 ## Narrow index rounds on two workers
 30,000 rounds took 2.2 to 3.3 s with 0.3.0 (17 runs), and 2.4 to 4.2 s now (17 runs). With the `SpinBackoff` of 0.3.0 they took 2.2 to 3.0 s (4 runs), so that is the suspect.
 Growing the pause only if the long yields exceed the spinning between them gained nothing (2.8 to 3.5 s), and lost 30% on busy cores. It needs an idle machine.
+
+## The record codec
+A synthetic section of 4,096 records of four words, in three alternating runs; ns a word. The bytes are unchanged.
+
+| change | before | after |
+| --- | --- | --- |
+| decoding: prefix sums in vectors | 0.52 | 0.41 to 0.43 |
+| encoding: the exceptions of each width are counted over a whole block, in an unrolled loop | 1.26 to 1.49 | 1.01 to 1.08 |
+
+Sections of 64 records decode 4 to 8% faster, and encode 3 to 8% slower. In a whole job, neither change exceeds the noise of a loaded machine.
+
+## Fewer exchanges in narrow rounds
+Not built. A round with few new blocks mostly follows a wide one, and has many keys. Only 3 of the 13 rounds of a `product` have almost none, and their heavy blocks need the size that only the owner has.
+A second protocol for those would save under 0.5 s of the main job (estimate).
