@@ -89,3 +89,7 @@ Sections of 64 records decode 4 to 8% faster, and encode 3 to 8% slower. In a wh
 ## Fewer exchanges in narrow rounds
 Not built. A round with few new blocks mostly follows a wide one, and has many keys. Only 3 of the 13 rounds of a `product` have almost none, and their heavy blocks need the size that only the owner has.
 A second protocol for those would save under 0.5 s of the main job (estimate).
+
+## Listing the targets of rows
+`list_selected_targets` takes 3% of generator B. Compacting the added and dropped targets in flat passes, and copying short lists without a branch, gained nothing measurable: 971 samples
+against 1,115, while unchanged functions fell by 9 to 18%. It was not kept.
