@@ -106,18 +106,27 @@ void ReachabilityCheck::mark_proved(std::span<const std::uint32_t> indexes,
   // Both tests are unpredictable, so each shortens a list. Needless stores would make the ranks contend for
   // their cache lines.
   std::array<std::uint32_t, 1024> selected;
+  // The loads precede each loop that shortens a list: its stores would wait for their cache misses.
+  std::array<std::uint8_t, selected.size()> is_selected;
   for (std::size_t first = 0; first < indexes.size(); first += selected.size()) {
     const std::span<const std::uint32_t> group =
         indexes.subspan(first, std::min(selected.size(), indexes.size() - first));
-    std::size_t count = 0;
+    for (std::size_t offset = 0; offset < group.size(); ++offset)
+      is_selected[offset] = std::atomic_ref(flags[group[offset]]).load(std::memory_order_relaxed);
+    std::size_t unproved_count = 0;
     for (std::uint32_t offset = 0; offset < group.size(); ++offset) {
-      selected[count] = offset;
-      count += std::atomic_ref(flags[group[offset]]).load(std::memory_order_relaxed);
+      selected[unproved_count] = offset;
+      unproved_count += is_selected[offset];
     }
-    for (const std::uint32_t offset : std::span(selected.data(), std::exchange(count, 0))) {
-      selected[count] = group[offset];
-      count += static_cast<std::size_t>(source_depths[first + offset] <
-                                        (depths == nullptr ? 1 : depths[group[offset]]));
+    for (std::size_t position = 0; position < unproved_count; ++position) {
+      const std::uint32_t offset = selected[position];
+      is_selected[position] = static_cast<std::uint8_t>(source_depths[first + offset] <
+                                                        (depths == nullptr ? 1 : depths[group[offset]]));
+    }
+    std::size_t count = 0;
+    for (std::size_t position = 0; position < unproved_count; ++position) {
+      selected[count] = group[selected[position]];
+      count += is_selected[position];
     }
     for (const std::uint32_t index : std::span(selected.data(), count))
       std::atomic_ref(flags[index]).store(0, std::memory_order_relaxed);

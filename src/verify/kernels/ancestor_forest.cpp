@@ -32,28 +32,29 @@ void AncestorForest::append_padding() {
 }
 
 void AncestorForest::prefetch_ancestors(std::span<NodeHandle> handles) const {
-  for (const NodeHandle handle : handles) __builtin_prefetch(&nodes[handle & ~kHasDistance]);
+  for (const NodeHandle handle : handles) prefetch_to_l2(&nodes[handle & ~kHasDistance]);
+  for (const NodeHandle handle : handles) prefetch_to_l2(&nodes[nodes[handle & ~kHasDistance].parent_index]);
+  if (record_rules.empty()) return;
   std::size_t marked_count = 0;
   for (const NodeHandle handle : handles) {
-    __builtin_prefetch(&nodes[nodes[handle & ~kHasDistance].parent_index]);
     handles[marked_count] = handle & ~kHasDistance;
     marked_count += handle / kHasDistance;
   }
   for (const std::uint32_t index : handles.first(marked_count)) {
-    __builtin_prefetch(&record_rules[index]);
-    __builtin_prefetch(&nodes[index + 1]);
-    __builtin_prefetch(&nodes[nodes[index].parent_index + 1]);
+    prefetch_to_l2(&record_rules[index]);
+    prefetch_to_l2(&nodes[index + 1]);
+    prefetch_to_l2(&nodes[nodes[index].parent_index + 1]);
   }
   // Not in a lambda: GCC deletes the calls of a function that only prefetches.
   for (int level = 0; level < 2; ++level) {
     for (std::uint32_t& index : handles.first(marked_count)) {
       const std::size_t first = nodes[index].first_record;
-      __builtin_prefetch(&record_keys[first]);
-      __builtin_prefetch(&record_keys[first + kRecordPadding - 1]);
-      __builtin_prefetch(&record_values[first]);
-      __builtin_prefetch(&record_values[nodes[index + 1].first_record]);
+      prefetch_to_l2(&record_keys[first]);
+      prefetch_to_l2(&record_keys[first + kRecordPadding - 1]);
+      prefetch_to_l2(&record_values[first]);
+      prefetch_to_l2(&record_values[nodes[index + 1].first_record]);
       index = nodes[index].parent_index;
-      __builtin_prefetch(&nodes[index]);
+      prefetch_to_l2(&nodes[index]);
     }
   }
 }
