@@ -34,8 +34,8 @@ constexpr std::array<std::uint32_t, kSymbolsPerMask / kBandCount> kMultipliers =
                                                                                   0xC2B2AE35, 0x27D4EB2F};
 
 /// The symbol count, relative to kSymbolsPerMask. One mask removes the loops over masks, and a full one also
-/// the branches on its length.
-enum class RowWidth : std::uint8_t { kPartialMask, kFullMask, kSeveralMasks };
+/// the branches on its length. Only kPartialBands, which is under kBandCount, has loops over the bands.
+enum class RowWidth : std::uint8_t { kPartialBands, kPartialMask, kFullMask, kSeveralMasks };
 
 constexpr simd::CappedTag<std::uint32_t, kBandCount> kBandTag;
 constexpr simd::CappedTag<std::uint8_t, kSymbolsPerMask> kByteTag;
@@ -129,7 +129,7 @@ class RowPacker {
     return kWidth == RowWidth::kSeveralMasks ? (symbol_count_ + kSymbolsPerMask - 1) / kSymbolsPerMask : 1;
   }
   std::uint32_t get_band_count() const {
-    return kWidth == RowWidth::kPartialMask ? std::min(symbol_count_, kBandCount) : kBandCount;
+    return kWidth == RowWidth::kPartialBands ? symbol_count_ % kBandCount : kBandCount;
   }
   const StateId* get_row(std::size_t row) const {
     return targets_.data() + (indexes_ == nullptr ? row : indexes_[row]) * get_symbol_count();
@@ -140,6 +140,7 @@ class RowPacker {
   /// Calls `visit(first_symbol, count)` for the symbols of each mask.
   template <typename Visit>
   HWY_INLINE void visit_masks(Visit visit) const {
+    if constexpr (kWidth == RowWidth::kPartialBands) return visit(0, symbol_count_ % kBandCount);
     if constexpr (kWidth == RowWidth::kPartialMask) return visit(0, symbol_count_ % kSymbolsPerMask);
     if constexpr (kWidth == RowWidth::kFullMask) return visit(0, kSymbolsPerMask);
     for (std::uint32_t first = 0; first < symbol_count_; first += kSymbolsPerMask) {
@@ -301,6 +302,8 @@ HWY_FLATTEN void run_packer(const DenseRows& rows, const RowOffset* indexes, std
 
 void find_patches(const DenseRows& rows, const RowOffset* indexes, std::uint32_t max_patch_count,
                   PackedRows& packed) {
+  if (rows.symbol_count < kBandCount)
+    return run_packer<RowWidth::kPartialBands>(rows, indexes, max_patch_count, packed);
   if (rows.symbol_count < kSymbolsPerMask)
     return run_packer<RowWidth::kPartialMask>(rows, indexes, max_patch_count, packed);
   if (rows.symbol_count == kSymbolsPerMask)
