@@ -156,13 +156,13 @@ std::uint64_t EdgeIndex::search_in_memory(std::span<const StateId> targets,
     }
     IndexPartition::Search& search = searches[index] =
         partition.start_search(get_relative_target(targets[index]));
-    __builtin_prefetch((search.first + search.count / 2).bytes);
+    prefetch_to_l2((search.first + search.count / 2).bytes);
     if (search.key_mask == 0) {  // All entries of the slot are those of the target.
       const std::size_t size = std::min(search.count * search.first.entry_bytes, kMaxPrefetchedBytes);
-      __builtin_prefetch(search.first.bytes);
-      __builtin_prefetch(search.first.bytes + size);
+      prefetch_to_l2(search.first.bytes);
+      prefetch_to_l2(search.first.bytes + size);
       for (std::size_t offset = kLineBytes; offset + kLineBytes < size; offset += kLineBytes)
-        __builtin_prefetch(search.first.bytes + offset);
+        prefetch_to_l2(search.first.bytes + offset);
       search.count = std::min(search.count, 1U);
     }
     unfinished[unfinished_count] = &search;
@@ -171,7 +171,7 @@ std::uint64_t EdgeIndex::search_in_memory(std::span<const StateId> targets,
   while (unfinished_count != 0) {
     for (IndexPartition::Search* search : std::span(unfinished).first(std::exchange(unfinished_count, 0))) {
       search->halve_range();
-      __builtin_prefetch((search->first + search->count / 2).bytes);
+      prefetch_to_l2((search->first + search->count / 2).bytes);
       unfinished[unfinished_count] = search;
       unfinished_count += static_cast<std::size_t>(search->count > 1);
     }

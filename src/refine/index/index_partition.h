@@ -3,6 +3,7 @@
 #include "refine/index/paged_buckets.h"
 #include "refine/index/run_format.h"
 #include "rows/ids.h"
+#include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -63,7 +64,7 @@ class IndexPartition {
   std::uint32_t get_entry_count() const { return directory_.back(); }
   std::size_t get_memory_bytes() const { return entries_.size() + std::span(directory_).size_bytes(); }
 
-  void prefetch_slot(StateId target) const { __builtin_prefetch(&directory_[target >> slot_bits_]); }
+  void prefetch_slot(StateId target) const { prefetch_to_l2(&directory_[target >> slot_bits_]); }
 
   /// Requires that the partition is not spilled.
   Search start_search(StateId target) const {

@@ -3,6 +3,7 @@
 #include "refine/index/forward_edges.h"
 #include "refine/jumps/relaxation.h"
 #include "refine/jumps/skip_pointers.h"
+#include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -91,22 +92,60 @@ class DistanceSolver {
     }
   }
 
+  struct RunOffer {
+    const Offer* offer;
+    EdgeIndex::Run run;
+  };
+
+  struct SourceOffer {
+    const Offer* offer;
+    std::uint32_t position;
+    LocalIndex index;
+  };
+
+  /// Runs and then their sources wait in batches of this size, so that their cache misses overlap.
+  static constexpr std::size_t kBatchSize = 256;
+
   void offer_to_predecessors(std::span<const Offer> offers) {
-    std::uint64_t* min_values = min_values_.data();
-    const bool has_min_values = !min_values_.empty();
+    std::uint64_t* min_values = min_values_.empty() ? nullptr : min_values_.data();
     for (const EdgeIndex& edges : scope_.indexes) {
       edges.for_each_run(offers, [&](const Offer& offer, EdgeIndex::Run run) {
-        const std::uint64_t value = offer.get_value();
-        for (std::uint32_t position = run.first; position < run.end; ++position) {
-          if (has_min_values && value < min_values[position]) continue;
-          const LocalIndex index = scope_.get_source(edges, position);
-          if (!has_min_values && offer.length < parameters_[index]) continue;
-          raise_value(index, value, get_slack(index, value) >= offer.argument);
-          if (has_min_values) min_values[position] = relaxation_.get_values()[index] + 1;
-        }
+        if (min_values != nullptr) prefetch_to_l2(min_values + run.first);
+        prefetch_to_l2(edges.get_row_order().data() + run.first);
+        run_offers_.push_back({&offer, run});
+        if (run_offers_.size() == kBatchSize) deliver_run_offers(edges, min_values);
       });
-      if (has_min_values) min_values += edges.get_position_count();
+      deliver_run_offers(edges, min_values);
+      if (min_values != nullptr) min_values += edges.get_position_count();
     }
+  }
+
+  /// `min_values` is null, or the part of `min_values_` for `edges`.
+  void deliver_run_offers(const EdgeIndex& edges, std::uint64_t* min_values) {
+    for (const auto [offer, run] : run_offers_) {
+      const std::uint64_t value = offer->get_value();
+      for (std::uint32_t position = run.first; position < run.end; ++position) {
+        if (min_values != nullptr && value < min_values[position]) continue;
+        const LocalIndex index = scope_.get_source(edges, position);
+        if (min_values == nullptr && offer->length < parameters_[index]) continue;
+        prefetch_to_l2(&forest_.depths[index]);
+        prefetch_to_l2(&relaxation_.get_values()[index]);
+        prefetch_to_l2(&parameters_[index]);
+        source_offers_.push_back({offer, position, index});
+        if (source_offers_.size() == kBatchSize) deliver_source_offers(min_values);
+      }
+    }
+    run_offers_.clear();
+    deliver_source_offers(min_values);
+  }
+
+  void deliver_source_offers(std::uint64_t* min_values) {
+    for (const auto [offer, position, index] : source_offers_) {
+      const std::uint64_t value = offer->get_value();
+      raise_value(index, value, get_slack(index, value) >= offer->argument);
+      if (min_values != nullptr) min_values[position] = relaxation_.get_values()[index] + 1;
+    }
+    source_offers_.clear();
   }
 
   void expand_states(std::span<const LocalIndex> indexes) {
@@ -159,6 +198,8 @@ class DistanceSolver {
   /// array, which its runs read sequentially. Empty if memory is short.
   Buffer<std::uint64_t> min_values_;
   Buffer<Offer> local_offers_;
+  Buffer<RunOffer> run_offers_;
+  Buffer<SourceOffer> source_offers_;
   std::optional<SkipPointers> skip_pointers_;
 };
 

@@ -129,10 +129,10 @@ template <bool kMarksPositions>
 [[gnu::noinline]] void Fingerprints::add_terms(std::span<const ChangedRun> runs) {
   constexpr std::size_t kDistance = 32;
   Uint128* differences = differences_.data();
-  // GCC removes calls of a function that only prefetches, unless it is inlined first.
+  // As prefetch_to_l2. GCC removes calls of a function that only prefetches, unless it is inlined first.
   const auto prefetch_run = [&](std::size_t index) __attribute__((always_inline)) {
-    __builtin_prefetch(&differences[runs[index].first], 1);
-    __builtin_prefetch(&differences[runs[index].end], 1);
+    __builtin_prefetch(&differences[runs[index].first], /*rw=*/0, /*locality=*/1);
+    __builtin_prefetch(&differences[runs[index].end], /*rw=*/0, /*locality=*/1);
   };
   for (std::size_t index = 0; index < std::min(kDistance, runs.size()); ++index) prefetch_run(index);
   marks_.resize(marks_.size() + 2 * runs.size());

@@ -1,5 +1,7 @@
 #include "refine/search/depth_search.h"
 
+#include "shard/gather.h"
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
@@ -163,6 +165,12 @@ void DepthSearch::expand_group(std::span<const LocalIndex> group) {
     for (const LocalIndex index : group) edges_.list_edges(index);
   }
   edges_.prefetch_group(group, is_covered);
+  // An exact search reads the depth of each target, so its offers wait for their prefetches.
+  constexpr std::size_t kMaxLocalOfferCount = 256;
+  const auto accept_local_offers = [&] {
+    for (const Offer& offer : local_offers_) accept_offer(offer);
+    local_offers_.clear();
+  };
   for (const LocalIndex index : group) {
     is_queued_.clear_bit(index);
     depth = depths_[index];
@@ -170,13 +178,18 @@ void DepthSearch::expand_group(std::span<const LocalIndex> group) {
     for (const StateId target : filter_targets(edges_.get_targets(index, is_covered), depth + 1, source)) {
       const StateLocation owner = shard_.placement.locate_state(target);
       const Offer offer{owner.index, depth + 1, is_exact_ ? source : 0};
-      if (owner.rank == shard_.rank) {
-        accept_offer(offer);
-      } else {
+      if (owner.rank != shard_.rank) {
         send_offer(owner.rank, offer);
+      } else if (is_exact_) {
+        prefetch_to_l2(&depths_[offer.index]);
+        local_offers_.push_back(offer);
+      } else {
+        accept_offer(offer);
       }
     }
+    if (local_offers_.size() >= kMaxLocalOfferCount) accept_local_offers();
   }
+  accept_local_offers();
 }
 
 void DepthSearch::expand_replica(StateId state, SearchDepth depth, std::span<const StateId> targets) {

@@ -131,6 +131,7 @@ class DepthSearch {
   OfferCache cache_;
   std::uint32_t batch_offer_count_;
   Outbox<Offer> outbox_;
+  Buffer<Offer> local_offers_;     ///< Empty outside expand_group.
   std::uint32_t offer_count_ = 0;  ///< In `outbox_`.
   bool is_sparse_ = false;
   bool is_save_due_ = false;
