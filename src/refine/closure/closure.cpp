@@ -259,9 +259,13 @@ std::uint64_t Closure::send_sources() {
   const auto send_run = [&](SliceId slice, const NodeRun& run, const LocalIndex* states) {
     positions.resize(run.member_count);
     std::uint32_t* end = positions.data();
-    for (std::uint32_t position = 0; position < positions.size(); ++position) {
-      *end = position;
-      end += flags[states[position]] / kHasClosureRecord % 2;
+    // A store to an address that depends on a flag would delay the load of the next flag.
+    for (std::size_t first = 0; first < positions.size(); first += Bitmap::kWordBits) {
+      std::uint64_t mask = 0;
+#pragma GCC unroll 4
+      for (std::size_t position = std::min(first + Bitmap::kWordBits, positions.size()); position-- > first;)
+        mask = 2 * mask + flags[states[position]] / kHasClosureRecord % 2;
+      for_each_bit(mask, first, [&](std::size_t position) { *end++ = static_cast<std::uint32_t>(position); });
     }
     if (end == positions.data()) return;
     records.resize(end - positions.data());

@@ -21,18 +21,35 @@ void follow_node_paths(const TargetNodes& nodes, const PathLimits& limits, Buffe
   follow_paths(layout, limits, links);
 }
 
+Bitmap find_active_states(std::span<const std::uint8_t> flags) {
+  Bitmap is_active(flags.size());
+  for (std::size_t first = 0; first < flags.size(); first += Bitmap::kWordBits) {
+    std::uint64_t word = 0;
+#pragma GCC unroll 4
+    for (std::size_t index = std::min(first + Bitmap::kWordBits, flags.size()); index-- > first;)
+      word = 2 * word + static_cast<std::uint64_t>((flags[index] & kIsAlone) == 0);
+    is_active.get_word(first / Bitmap::kWordBits) = word;
+  }
+  return is_active;
+}
+
 }  // namespace
 
 /// Calls `visit(index, target)` for each state without kIsAlone.
 void PathHash::for_each_active_target(std::size_t lane, auto visit) const {
   for (const Chunk& chunk : shard_.chunks) {
-    const std::span flags(&states_.flags[chunk.first_index], chunk.state_count);
-    if (are_zeros(0, flags.size(), [&](std::size_t row) { return ~flags[row] & kIsAlone; })) continue;
-    const std::span<const Slot> targets = find_targets(chunk, lane);
-    for (RowOffset row = 0; row < flags.size(); ++row) {
-      if ((flags[row] & kIsAlone) == 0) visit(chunk.first_index.add_offset(row), targets[row]);
-    }
+    if (!has_active_state(chunk)) continue;
+    const std::size_t first = chunk.first_index;
+    is_active_.for_each_set_bit(first, first + chunk.state_count,
+                                [=, targets = find_targets(chunk, lane).data()](std::size_t index) {
+                                  visit(LocalIndex(index), targets[index - first]);
+                                });
   }
+}
+
+bool PathHash::has_active_state(const Chunk& chunk) const {
+  const std::uint8_t* flags = &states_.flags[chunk.first_index];
+  return !are_zeros(0, chunk.state_count, [=](std::size_t row) { return ~flags[row] & kIsAlone; });
 }
 
 /// Requires a chunk with a state without kIsAlone.
@@ -55,7 +72,9 @@ void PathHash::cache_targets() {
       return;
     if (!cached_targets_[lanes_[lane].symbol].empty()) continue;
     Buffer<Slot> targets(shard_.local_state_count);
-    for_each_active_target(lane, [&](LocalIndex index, Slot target) { targets[index] = target; });
+    for (const Chunk& chunk : shard_.chunks) {
+      if (has_active_state(chunk)) std::ranges::copy(find_targets(chunk, lane), &targets[chunk.first_index]);
+    }
     cached_targets_[lanes_[lane].symbol] = std::move(targets);
     cached_bytes_per_state += sizeof(Slot);
   }
@@ -67,6 +86,7 @@ PathHash::PathHash(const Shard& shard, const SweepGraph& graph, SweepStates& sta
       graph_(graph),
       states_(states),
       lanes_(std::move(lanes)),
+      is_active_(find_active_states(std::span(states.flags).first(shard.local_state_count))),
       cached_targets_(shard.shape.symbol_count) {
   cache_targets();
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
@@ -207,8 +227,15 @@ Buffer<std::uint64_t> PathHash::sum_lanes(Buffer<std::uint64_t> values) const {
     // A bijection for each lane, which keeps 0.
     const std::uint64_t key = mix_bits(lane);
     for (std::uint64_t& value : lane_values) value = mix_bits(key + value) - mix_bits(key);
-    for_each_active_target(
-        lane, [&](LocalIndex index, Slot target) { terms[index] += values[requests.get_request(target)]; });
+    // In a narrow round few targets have a value, and the others then cost neither a rank nor a store.
+    Bitmap has_value(graph_.get_slot_count());
+    const std::uint64_t* value = lane_values.data();
+    requests.slots.for_each_member([&](std::size_t slot) {
+      if (*value++ != 0) has_value.set_bit(slot);
+    });
+    for_each_active_target(lane, [&](LocalIndex index, Slot target) {
+      if (has_value.test_bit(target)) terms[index] += values[requests.get_request(target)];
+    });
   }
   return terms;
 }

@@ -42,6 +42,7 @@ class PathHash {
   void cache_targets();
   std::span<const Slot> find_targets(const Chunk& chunk, std::size_t lane) const;
   void for_each_active_target(std::size_t lane, auto visit) const;
+  bool has_active_state(const Chunk& chunk) const;
   std::size_t count_requests() const;
   bool has_too_many_nodes() const;
   TargetRequests request_targets() const;
@@ -54,6 +55,7 @@ class PathHash {
   const SweepGraph& graph_;
   SweepStates& states_;
   std::vector<PathLane> lanes_;
+  Bitmap is_active_;  ///< The states without kIsAlone.
   std::vector<LaneRequests> lane_requests_;
   /// By symbol: the targets, which three passes read. Empty for a symbol without a lane, or if memory is
   /// short.
