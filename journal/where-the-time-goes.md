@@ -10,7 +10,54 @@
 4. **Do fewer bytes and less processor time shorten the tail, and what does a sharded numbering add?** Both depend on the hosts and routes of 400 machines. On the same
    machines: **do 400 nodes keep their leases when they rebuild etcd?** Only that many register at once.
 
-## The main job at full size
+## The main job with the sweep split
+
+The input of the next section, on another 400 machines, with commit `5ef7fc99`. Each job ran once, with default settings, from fresh parts in the page cache, and gave the known 1.2 billion states.
+The digest of the first was not fetched. The trace of one of the 380 workers is missing.
+
+| | breadth-first | `--numbering sharded` | limit, breadth-first |
+| --- | ---: | ---: | ---: |
+| first uploaded byte to a verified result, s | **84** (115 before) | **188** | about 10, counted below |
+| uploads finished by 50%, 90% and all machines, s | 3.7, 4.2, 7.4 | 10.6, 11.8, 29.5 | |
+| a core of the first 90% of the uploaders: busy, stolen, idle, s | 2.4, 0.3, 0.9 | 7.0, 1.2, 2.1 | |
+| collective operations | 310, of which 26 in a recovery | 343 | 150 |
+| processor time of a rank after the upload, s | 10.0 (13.2) | 21.0 | 1.5 |
+| sent by a node after the upload, MB | 515 (1,039) | 1,552 | 350 |
+
+The last uploader of each job had lost 3.9 and 19.2 s of each core to its host. Single requests were not timed again.
+
+| arrival, s | operations | 50% | 90% | last | end | sharded: operations | 50% | 90% | last | end |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| load, with any renumbering | 13 | 0.7 | 1.0 | 2.2 | 2.7 | 32 | 11.8 | 16.7 | 25.1 | 28.7 |
+| reachability | 6 | 0.6 | 0.9 | 1.9 | 1.9 | 59 | 3.5 | 5.5 | 18.8 | 26.7 |
+| index | 39 | 2.2 | 3.3 | 8.2 | 10.4 | 10 | 1.4 | 2.4 | 5.4 | 6.3 |
+| rounds | 194 | 5.6 | 9.2 | 28.4 | 37.2 | 172 | 6.0 | 11.4 | 34.5 | 45.8 |
+| the recovery | 26 | 1.8 | 2.7 | 6.7 | 7.6 | | | | | |
+| output | 8 | 1.6 | 2.1 | 3.8 | 3.8 | 8 | 2.2 | 3.1 | 5.5 | 5.7 |
+| verification, with any restoration | 24 | 6.0 | 7.1 | 10.2 | 11.8 | 62 | 26.0 | 29.5 | 38.2 | 42.1 |
+| total | 310 | 18.5 | 26.2 | 61.4 | 75.4 | 343 | 51.0 | 68.6 | 127.5 | 155.3 |
+
+| up to the 90%, s | computing | core | host | lookups | storage | other ranks | disk |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| breadth-first | 9.8 | 3.8 | 1.3 | 0.4 | 2.7 | 8.3 | 0.1 |
+| sharded | 20.7 | 12.3 | 4.7 | 3.8 | 8.2 | 18.9 | 0.2 |
+
+| the last node, s | slower processor | more work | more core | more host |
+| --- | ---: | ---: | ---: | ---: |
+| breadth-first | 3.5 | 9.6 | 18.9 | 13.6 |
+| sharded | 3.3 | 17.6 | 34.0 | 25.8 |
+
+What stands in the way now:
+
+1. **The tail is 35 of 75 s,** as large a share as before. Bytes halved and processor time fell by a quarter, and the last node still waits for a core or its host.
+2. **An exclusion that did not pay.** A slow node was excluded after round 15 of 19. The recovery cost 7.6 s, with 19 s of work left. The rule ignores how much is left.
+3. **Splits take 19 s in 84 exchanges,** for 2.2 s of a rank's processor time. Trees take 4.5 s for 0.4, and path hashes 5.2 s for 0.3. These are now bound by exchanges, at about 100 ms each.
+4. **A sharded input pays 104 s more:** 24 in the upload (18 of them for one machine), 26 to renumber, 25 in reachability, and 26 to restore and check the numbering. Its trees send four times the bytes.
+
+**The rebuild.** We killed five of the nine voters of the idle cluster. A status was answered again after 38 s, and 395 nodes were healthy after 42. The coordinator logged no node as down.
+The cluster cost 180 core-hours.
+
+## The main job before the sweep split
 
 `generate product --states 2000000000 --reduction 1.7 --seed 9`, a seed that nothing was tuned on, as 400 edge lists on 400 virtual machines of 2 cores and 8 GiB.
 Each engine ran once, the old one first, on the same machines and with default settings. Both gave the known 1.2 billion states and the same digest.
@@ -111,7 +158,7 @@ had pushed the parts out of the page cache, so the two rows do not compare the p
 | verification | 0.2 | 1.1 | 2.0 | 2.4 | 3.2 | 0.1 |
 | total | 4.5 | 29.1 | 45.9 | 28.7 | 3.1 | -0.1 |
 
-## What stands in the way
+## What stood in the way then
 
 1. **The tail: 42 of 95 s.** The 90th percentile reaches the operations after 38 s, and the last node after 81. The last one mostly waits for a core or for its host (38 s more than the median), and it is
    another machine each time: without the worst 5%, chosen in hindsight, a replay of the trace still takes 69 s of those 81. So excluding more machines cannot remove it. Each step costs three to six times its median
