@@ -16,4 +16,6 @@ A removal while other nodes are down adapts the stripes by the earlier, smaller 
 
 **Cost.** `storage_benchmark 31` sends 2.24 bytes for each byte written, where it sent 1.97. The codes of 16 and of 400 nodes are unchanged, but 16 nodes wait for 15 fragments in place of 14.
 
+The cost to the main job was not measured by itself.
+
 **Not built.** Above 31 nodes, a second copy in one code over all members. A chosen minority can still destroy a stripe there.

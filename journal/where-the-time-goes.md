@@ -197,3 +197,6 @@ the processor time alone: **the new engine is no faster,** where the target is t
 | `c006214a` | 9.11, 8.85, 9.55 | 13 | 1.1 | 0.4 | 0.8 | 3.1 | 0.7 | 2.6 | 264 |
 
 The phases are medians in seconds; `reachability` now includes the sweep graph. The verifier's 0.9 s cancel what the rounds gain.
+
+With the sweep split (`af7e9a85`) and seed 43, three alternating runs took 7.89, 7.75 and 8.00 s against 9.34, 9.48 and 9.84: **1.2 times faster,** where the target is 2.
+The rounds take 2.3 s against 4.2, and the verification 2.3 s against 1.8.
