@@ -33,7 +33,8 @@ Rows generate_rows(const Shape& shape, std::size_t row_count) {
     } else {
       std::ranges::copy(rows.get_row(random() % index), row.begin());
     }
-    for (auto count = random() % (random() % 16 == 0 ? 300 : 7); count > 0; --count) {
+    const auto count_seed = random();
+    for (auto count = count_seed % (random() % 16 == 0 ? 300 : 7); count > 0; --count) {
       const StateNumber target = draw_state();
       for (auto size = random() % 8 == 0 ? row.size() / 4 : 1; size > 0; --size)
         row[random() % row.size()] = target;
