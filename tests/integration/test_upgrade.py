@@ -188,6 +188,11 @@ class MixedCluster:
         self._processes[node_id] = self._stack.enter_context(subprocess.Popen(command))
         self._stack.callback(self._processes[node_id].kill)
 
+    def is_admitted(self, node_id):
+        intact_disk_state = 3
+        path = self.cluster.directory / f"node-{node_id}/run/records-seal.json"
+        return path.exists() and json.loads(path.read_text())["disk"] == intact_disk_state
+
     def wait_for_states(self, *expected):
         wait_until(lambda: list_node_states(self.cluster, 0) == list(expected))
 
@@ -226,6 +231,8 @@ def test_old_node_in_an_upgraded_cluster_gets_no_work(tmp_path, release):
         for node_id in range(NODE_COUNT):
             nodes.restart_node(node_id, BINARY)
         nodes.wait_for_states(new, new, new)
+        # The other two are a majority only once their new stores of records are admitted.
+        wait_until(lambda: nodes.is_admitted(0) and nodes.is_admitted(1))
         nodes.restart_node(2, nodes.old_binary)
         check_recorded_jobs(nodes.cluster)
         # A node of the first release never registers.
