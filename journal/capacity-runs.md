@@ -6,6 +6,10 @@
    One machine with 125 GB of memory shows neither, and its disk cannot hold all 16 nodes.
 2. **Does a job of over 2^32 states give the known size, in a scattered numbering and with a lost machine?** It needs about 380 GB of memory. The cluster is the
    smallest that admission accepts for an alphabet of 4 symbols.
+3. **Does that job finish now that the search of trees fits its memory?** And on the same 80 machines, which the disks of 8 symbols need: **what do shard files cost
+   at the customer's 5 million states a machine?** Their records, 6 GB a machine, exceed one machine's disk.
+4. **Do 16 billion states of 64 symbols take 15 minutes on 400 machines, one of which is lost?** They need over a terabyte of memory. On the same machines: the
+   main job on the final program, and as shard files.
 
 ## Answers
 
