@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Summarizes the traces of all nodes, for each epoch of each job. See docs/tracing.md."""
+"""Summarizes the traces of all nodes, for each epoch of each job. See docs/reference/tracing.md."""
 
 import argparse
 import csv

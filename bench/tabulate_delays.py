@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows when the nodes reach the operations of a job, and why the last are last. See docs/tracing.md."""
+"""Shows when nodes reach a job's operations, and why the last are last. See docs/reference/tracing.md."""
 
 import math
 from collections import defaultdict

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: nightly.sh INPUT DIGEST OUTPUT [JOB], or nightly.sh --uploaded DIGEST OUTPUT JOB
-# Replaces OUTPUT by the result of the input with DIGEST. Repeat it to resume. Needs jq. See docs/nightly.md.
+# Replaces OUTPUT by the result of the input with DIGEST. Repeat it to resume. Needs jq. See docs/reference/nightly.md.
 set -eu
 exit_with_error() { echo "$0: $2" >&2; exit "$1"; }
 [ $# -eq 4 ] || { [ $# -eq 3 ] && [ "$1" != --uploaded ]; } || exit_with_error 2 "$(grep -o 'Usage: n.*JOB$' "$0")"

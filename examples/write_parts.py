@@ -18,7 +18,7 @@ SYMBOL_COUNT = 10
 START_STATE = 0
 PART_COUNT = 4
 
-# Magic, version, symbol_count, state_count, start_state, first_state, row_count (docs/formats.md).
+# Magic, version, symbol_count, state_count, start_state, first_state, row_count (docs/reference/formats.md).
 HEADER = struct.Struct("<8sIIQQQQ16x")
 # Version 2 has 64-bit targets. The digest is defined over the rows of the lowest version that fits.
 VERSION = 1 if STATE_COUNT <= 2**32 - 2 else 2

@@ -4,7 +4,7 @@
 
 Five voters stalled a cluster of any size until an operator ran `cluster recover`. A start gate decided from the Raft logs whether a rebooted voter may
 restart, asked running voters to yield, and edited etcd's log against forks. And a store that had forgotten an acknowledgment or a promise counted in a majority at once.
-[docs/rebuilds.md](../docs/rebuilds.md) has the result.
+[docs/design/rebuilds.md](../docs/design/rebuilds.md) has the result.
 
 ## Admission
 

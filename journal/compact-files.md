@@ -16,4 +16,4 @@ differences enter the table. In a breadth-first numbering that finds the failure
 | scanning without a cache | 18 to 30 ns a byte where the table takes 3 to 5, because its hot rows fit the processor's cache: down to 0.14 of its speed. |
 | **a direct-mapped cache of 65,536 transitions for each scanner** | Those cases reach 0.33 to 0.66, but one: uniform bytes on the Snort contents stay at 0.17. Misses cost 20 to 35% more than without it. |
 
-[The manual](../docs/compact-files.md#size-and-speed) has the figures. No constant was tuned on the samples. The packets are synthetic, and nothing larger than 9 million states was written.
+[The manual](../docs/reference/compact-files.md#size-and-speed) has the figures. No constant was tuned on the samples. The packets are synthetic, and nothing larger than 9 million states was written.

@@ -2,7 +2,7 @@
 
 ## Problem
 Jobs ran one at a time. An urgent small job interrupted the nightly one on all its nodes, and one such job every 2 s kept it at round 0. A job never took up a node
-that had returned, so it shrank from 12 workers to 5 beside idle ones. [docs/scheduling.md](../docs/scheduling.md) has the present rules.
+that had returned, so it shrank from 12 workers to 5 beside idle ones. [docs/reference/scheduling.md](../docs/reference/scheduling.md) has the present rules.
 
 ## One action at a time
 `select_queue_action` is a pure function of the job records, the view, the probes and the ages of the epochs. It returns one action; the scheduler applies it and waits for its mirror.

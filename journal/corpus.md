@@ -54,7 +54,7 @@ The worst cases, as the median and range in seconds:
 - **Noise explains many.** Rules A at 1.5 million run the same rounds in the same binary on both sides, and gave 1.47 in one series and 0.94 in
   the other. In the series with 0.2.0, the fastest baseline of every rule set above 1.2 was `--jumps off`, with equal rounds.
 - **Jumps really lose on one thread.** `literal` took 1.39 to 1.58 times the baseline in all four comparisons, and `counter` 1.17 to 1.39.
-  The [bound](../docs/algorithm.md#when-to-jump) of 1.5 assumes that a jump costs 512 rounds; without exchanges it costs more.
+  The [bound](../docs/design/algorithm.md#when-to-jump) of 1.5 assumes that a jump costs 512 rounds; without exchanges it costs more.
 - **Probably real:** small clusters against 0.1.0. It was over 1.2 times as fast on 7 of 21 rule sets, all with 128 to 659 rounds and under 2 s.
   The ranges overlap in five of them. We did not look for the cause.
 - **Unresolved:** the sharded rule sets of 8.8 million states took 1.10 to 1.33 times as long as with `--jumps off` in all six single runs,
@@ -75,7 +75,7 @@ The worst cases, as the median and range in seconds:
 ## A series under less load
 
 The candidate is `148bc98`, with all three baselines in one rotation, three runs each, and the new seed 70419. An otherwise idle machine of 32 cores ran
-8 comparisons or 4 clusters at once. All digests were equal. [benchmarks.md](../docs/benchmarks.md#current-ratios) has the ratios of each group.
+8 comparisons or 4 clusters at once. All digests were equal. [benchmarks.md](../docs/design/benchmarks.md#current-ratios) has the ratios of each group.
 
 **Two of 54 rule sets exceed 1.2, and one of 30 other inputs exceeds 1.5.**
 

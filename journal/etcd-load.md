@@ -40,7 +40,7 @@ That alone missed the target. Single runs of 150 clients, beside 12 to 18 s for 
 | with the witness, but one read less for a seal and a first epoch, a small job's part in the publication's read, and one answer for its start and end | 17.6 | 1,606 | 30 |
 | both | 16.0 | 1,670 | 26 |
 
-The changes of one row were not timed apart. The final figures are in [the manual](../docs/job-table.md#load-on-etcd).
+The changes of one row were not timed apart. The final figures are in [the manual](../docs/design/job-table.md#load-on-etcd).
 
 - **Transactions were the wrong measure.** The first row has fewer entries than 0.3.0 and twice its processor time. That follows the
   number of keys in the requests, which a second member now repeats. Publications read 14,385 keys, and `find_job` about 10,000.

@@ -58,14 +58,14 @@ three more runs after the detector's round-trip threshold was lowered.
 | mutation | schedule | reported |
 | --- | --- | --- |
 | no fencing | `stale_committer` | `committed_round` fell from 3,001 to 32; a cancelled job ran again; a complete job's result became unreadable |
-| no fencing | `delayed_commit`, which [replaced it](promise-audit-0.1.0.md#reaching-the-fence) for this mutation | a complete job's `committed_round` fell, and its digest changed |
+| no fencing | `delayed_commit`, which [replaced it](audits/promise-audit-0.1.0.md#reaching-the-fence) for this mutation | a complete job's `committed_round` fell, and its digest changed |
 | no fsync of fragments | `total_power_loss` | a complete job's result had no readable fragment |
 | wrong merge, no verification | `no_faults` | wrong digest and wrong bytes |
 | wrong merge, with verification | `no_faults` | a second attempt, then `failed`; no wrong result |
 
 ## A reboot that overlaps a second fault
 
-`long10004` [failed](promise-audit-0.1.0.md#defects-of-the-third-audit) `minority_progress`, and failed again in one more run. Of three nodes, B rebooted,
+`long10004` [failed](audits/promise-audit-0.1.0.md#defects-of-the-third-audit) `minority_progress`, and failed again in one more run. Of three nodes, B rebooted,
 A was cut off 0.7 s later, and the harness demanded that B and C serve. A model that had not written the start gate judged that demand.
 
 **It cannot be met for every timing.** The cut can precede B's first message. C then cannot exclude this history: C was cut off,
@@ -79,7 +79,7 @@ its C has restarted and that of `long10004` has not.
 | Wait for the rejoin before every fault | Rejected without a trial: it changes the timing of all schedules, and removes the overlaps that found the bug of seed 11. |
 | Skip the progress check in an overlap | Rejected without a trial: the step would check no progress. |
 | Detect the rejoin by `cluster status` | Rejected without a trial: `voter` can still describe the former member. |
-| **Inject as before; if the overlap blocks the rejoin, end the fault, demand the rejoin and repeat the fault** | Chosen. [testing.md](../docs/testing.md#rebooted-voters) has the rule. |
+| **Inject as before; if the overlap blocks the rejoin, end the fault, demand the rejoin and repeat the fault** | Chosen. [testing.md](../docs/design/testing.md#rebooted-voters) has the rule. |
 
 The proof covers the time until B's first exchange with a quorum. The harness also concedes the rest of the rejoin, in which
 B's former member is removed and its new one is a learner, about 1 s. The limit of 30 s bounds both.

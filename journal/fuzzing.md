@@ -2,7 +2,7 @@
 
 Seven targets covered the input files, the row and record codecs, and the collective messages. A search for every use of
 `ByteReader` and every `parse_` and `decode_` function found the parsers without one, and nine targets were added.
-[internal-formats.md](../docs/internal-formats.md) lists them all.
+[internal-formats.md](../docs/design/internal-formats.md) lists them all.
 
 ## Mutations in place of a corpus
 

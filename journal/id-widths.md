@@ -5,7 +5,7 @@ The goal is automata of up to 2^40 states. IDs fill the rows, the arrays and the
 jobs time and memory.
 
 ## Decision
-The modules that hold IDs are compiled twice, and all other code has 64-bit numbers ([docs/architecture.md](../docs/architecture.md#id-widths)).
+The modules that hold IDs are compiled twice, and all other code has 64-bit numbers ([docs/design/architecture.md](../docs/design/architecture.md#id-widths)).
 Templates would have put a parameter on nearly every class of the engine, and a second program would have needed a second package.
 
 Stored data has 64-bit numbers only where 32 bits do not suffice, or where the engine has 64-bit IDs. So a job keeps the bytes of

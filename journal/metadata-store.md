@@ -56,7 +56,7 @@ take 7 s to serve its first client. Promoting it once its log exists cut the slo
 
 ### A reboot and a broken link
 Of three voters, B reboots while the link between A and C is broken. The cluster stalls until the link returns, which the
-[audit](promise-audit-0.1.0.md#findings) counts as a missed promise. None of these remedies was built or measured:
+[audit](audits/promise-audit-0.1.0.md#findings) counts as a missed promise. None of these remedies was built or measured:
 
 | option | objection |
 | --- | --- |

@@ -10,9 +10,9 @@ every window, with its limit of 30 s unchanged.
 | `hung_coordinator_disk` | 58, 55 s | The node withdraws after 27 s, but still answers polls and keeps its work. The next coordinator starts its 30 s anew. |
 | `hung_disks_with_relays` | 31 s; 13 s | Not analyzed. A worker may take 30 s to start an epoch. |
 | `coordinator_without_relay` | 27, 28 s | The coordinator resigns after 14 s. Its successor needs 12 s more to exclude it. |
-| `reboot_beside_broken_link` | 15, 25 s | A member without a leader yields after 10 s, and the next job is accepted 12 s after the rejoin. [Shortened](bug-yielded-voter-keeps-lease.md). |
+| `reboot_beside_broken_link` | 15, 25 s | A member without a leader yields after 10 s, and the next job is accepted 12 s after the rejoin. [Shortened](bugs/etcd/yielded-voter-keeps-lease.md). |
 
-The first two are [fixed](bug-storage-hung-worker-disk.md), and so is [the third](bug-resigned-coordinator-stays-in-epoch.md). A schedule with an open bug ends as an expected failure if it violates only that rule. Such a mark cannot be strict, because the timing decides.
+The first two are [fixed](bugs/storage/hung-worker-disk.md), and so is [the third](bugs/jobs/resigned-coordinator-stays-in-epoch.md). A schedule with an open bug ends as an expected failure if it violates only that rule. Such a mark cannot be strict, because the timing decides.
 
 `frequent2` violated `minority_progress` while it shared four busy cores with two other schedules. Its job committed 921 rounds in the 180 s, and was
 mostly seen rebuilding its index. Without kills, the next job took 20 s. It has the same kind of mark.

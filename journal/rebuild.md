@@ -8,9 +8,9 @@ procedure had five manual steps, and a second procedure for abandoning it.
 
 Guards had grown around that: a saved high-water mark that disabled a node, a history of discarded revision ranges, a choice between
 two histories by wall clock, an edit of etcd's log before the restart, and a comparison of the leader's database before each copy.
-They kept producing bugs (`bug-recovery-*`, `bug-abandoned-*`, `bug-damaged-leader-*`), and three ways to lose a job stayed open.
+They kept producing bugs (`recovery-*`, `abandoned-*` and `damaged-leader-*` in [bugs/etcd](bugs/etcd)), and three ways to lose a job stayed open.
 
-Every member now stores the records ([records.md](../docs/records.md)), so etcd can be discarded at any time.
+Every member now stores the records ([records.md](../docs/design/records.md)), so etcd can be discarded at any time.
 
 ## Design
 

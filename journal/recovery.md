@@ -71,7 +71,7 @@ machines, but etcd takes up to an eighth of a voter's. The two were not compared
 ## A coordinator that resigned
 The successor of a coordinator that reached few nodes gave it work, and needed 12 s and a recovery to exclude it, again for each job
 with `--workers`. The node now declines work in its probe replies for the minute of its resignation. The gain was not measured by itself.
-It also [leaves the running epoch](bug-resigned-coordinator-stays-in-epoch.md).
+It also [leaves the running epoch](bugs/jobs/resigned-coordinator-stays-in-epoch.md).
 
 ## Detection times before the relay
 | fault | detected by | seconds until the next commit |

@@ -3,7 +3,7 @@
 **Problem.** Two causes made the Python tests unreliable, and both would grow with a faster engine.
 
 1. No test had cores of its own. Eight processes ran at once, each local cluster divided *all* cores among its nodes, and the limits are in wall time.
-   [Six schedules once timed out](fault-tests-beside-builds.md) with no logs kept, and two were excused from the progress rules.
+   [Six schedules once timed out](audits/fault-tests-beside-builds.md) with no logs kept, and two were excused from the progress rules.
 2. A test that needed a running job submitted a deep input and raced it. Two such tests had already lost, and both fixes only made the input deeper.
    The script that records a release lost the same race when we first ran it on 0.4.0.
 

@@ -44,7 +44,7 @@ and not a 128th, so the local design has more ghosts still: 11 a state. Those ca
 | The threshold of 4.5 was below native `ids`, which then sorted its sample in every job. | It is 8. The table above prices a unit of `u + 2 l` at about 1 µs, and the stage with its effect on the engine at 8.5 µs. That is one coarse fit, with `u` and `l` from the part of 2 billion states. |
 | A native load took 13 exchanges. | A compact input is loaded first, and measured in one operation. The operations of the decision fell from 7 or 11 to 1. |
 
-docs/numbering.md has the bounds on a wrong decision. At 4.2 million states, hashed `ids` and `mixed` are renumbered; `random`, `sink` and `literal` are not.
+docs/reference/numbering.md has the bounds on a wrong decision. At 4.2 million states, hashed `ids` and `mixed` are renumbered; `random`, `sink` and `literal` are not.
 
 ### Few symbols
 A run of sharded `ids` with 4.4 billion states and 4 symbols kept its numbering, and ran out of memory in the search's forest. 9 million states of 400 workers, on 64 ranks:

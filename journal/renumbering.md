@@ -10,7 +10,7 @@ Times are processor ns a state from single runs on a loaded machine, and vary by
 
 ## Design
 A prototype had compared orders: sorting rows by their targets won over tree orders, min-hashing and a dictionary of hot rows. The stage wraps the
-unchanged engine and verifier ([numbering.md](../docs/numbering.md)). `ids` with 9 million states, whose uploader sorted windows of 1/32 of them:
+unchanged engine and verifier ([numbering.md](../docs/reference/numbering.md)). `ids` with 9 million states, whose uploader sorted windows of 1/32 of them:
 
 | step | ns | bytes sent | bytes stored | operations |
 | --- | ---: | ---: | ---: | ---: |

@@ -5,7 +5,7 @@
 Two bugs had one cause, a timer. After `repair_delay_seconds` (30 minutes), a node that was down lost its slots for good, and the others added parity.
 
 - Too slow: 12 nodes were replaced one by one with `cluster add`, 30 s apart. The seventh replacement lost a result.
-- Too eager: from four nodes on, a longer outage [doubled the stored bytes](bug-storage-long-outage-fills-disks.md) of a node, also after its end.
+- Too eager: from four nodes on, a longer outage [doubled the stored bytes](bugs/storage/long-outage-fills-disks.md) of a node, also after its end.
 
 A shorter timer fixes the first and makes the second common. So the question became where a slot may move, and not when.
 

@@ -32,7 +32,7 @@ Both sides share `scan_records`. The Python reference covers that, and so does t
 
 ## Numbers
 
-docs/shards.md has the table: the whole command takes 2 to 4 times as long as with an edge list, and reading alone about 10 times. The load average
+docs/reference/shards.md has the table: the whole command takes 2 to 4 times as long as with an edge list, and reading alone about 10 times. The load average
 was 85 to 120 on 32 cores, so the ranges are wide. `minimize` of `ids` as an edge list took 2.6 to 3.5 s before and 2.6 to 3.3 s after.
 
 - In a profile of `info` on `ids`, the lookups of IDs take 30%, the check 21%, the table 13%, the ID set 10% and the digest 6%. Sorted records

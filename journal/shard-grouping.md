@@ -3,7 +3,7 @@
 ## Problem
 
 2 billion states are 128 billion records, 2.5 TB, anywhere on 400 machines. A byte sent for each state costs 0.25 s there, and 100 ns a state 1 s. Raw records
-are 1,280 bytes a state, so nothing may store or send them raw. docs/shard-grouping.md has the design and the proof.
+are 1,280 bytes a state, so nothing may store or send them raw. docs/design/shard-grouping.md has the design and the proof.
 
 ## Where the grouping belongs
 

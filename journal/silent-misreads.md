@@ -25,7 +25,7 @@ AT&T text that begins with state 0 has that start state in every tool, so it get
 
 ## The table beside AT&T text
 
-Always using the table would change the alphabet and the digest of inputs with a larger table (`bug-att-table-widens-alphabet.md`). So
+Always using the table would change the alphabet and the digest of inputs with a larger table (`journal/bugs/files/att-table-widens-alphabet.md`). So
 it always decides what is epsilon, and numbers the symbols only as before.
 
 I first protected every such table from an output. `test_space_passes_from_hfst_to_foma_and_openfst` then failed: a conversion in place to

@@ -5,7 +5,7 @@ These changes close the gap on `random` and narrow it on `counter`; the limit is
 
 ## Method
 The machine had a load of 50 to 400 on 32 cores, and alternating runs differed by 30%. So all binaries ran **at the same time on one core**, and the figures are their processor times.
-They then share the noise, but also the caches, which makes every miss more expensive than in the method of docs/single-machine.md. Repeated ratios differed by up to 0.18.
+They then share the noise, but also the caches, which makes every miss more expensive than in the method of docs/reference/single-machine.md. Repeated ratios differed by up to 0.18.
 The times of single functions come from `perf record -e cpu-clock`. There was no input that the tuning had not seen.
 
 ## Result

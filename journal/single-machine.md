@@ -146,7 +146,7 @@ costs almost nothing in one process, so a jump often costs more than the rounds 
 
 ## c023afe against 0.1.0
 **`minimize` became slower on rule sets, and faster on most deep inputs.** The peer, c023afe and 0.1.0 (bf32996) ran in turn on each
-input, three times, with every digest checked. The [manual](../docs/single-machine.md) has the method and the times of c023afe. The virtual
+input, three times, with every digest checked. The [manual](../docs/reference/single-machine.md) has the method and the times of c023afe. The virtual
 cores waited under 1 s for the host in each pass. This is the time of c023afe over that of 0.1.0, as the geometric mean of the medians
 and the range of the three passes:
 
@@ -233,7 +233,7 @@ The jump causes the regression on `et_mixed_large`. In one run each on a busy ma
 960 MiB, and 4.7 s and 384 MiB with `--jumps off`.
 
 ## 8fae12f against 0.2.0
-The peer and both versions ran in turn, three times, with every digest checked; the [manual](../docs/single-machine.md) has the method. Each
+The peer and both versions ran in turn, three times, with every digest checked; the [manual](../docs/reference/single-machine.md) has the method. Each
 cell has the geometric mean of 0.2.0, then that of 8fae12f. The gain is that of all changes together.
 
 | inputs | speedup, 1 thread | speedup, 16 threads | peak bytes a state, 1 thread |

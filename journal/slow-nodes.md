@@ -18,7 +18,7 @@ A node is left out if the median one has received 1.2 times its share of the tim
 Choosing by the first 20 operations gains up to 2 s more in the replays, but costs a restart of about 1.5 s. Smaller shares were not built: the nodes that are slow change within a job.
 
 ## Within an epoch
-`SlowNodePolicy` adds up how long the median node waits while a node looks slow, and compares that with an estimate R of a recovery. [docs/recovery.md](../docs/recovery.md#slow-nodes) has the rule.
+`SlowNodePolicy` adds up how long the median node waits while a node looks slow, and compares that with an estimate R of a recovery. [docs/design/recovery.md](../docs/design/recovery.md#slow-nodes) has the rule.
 
 **Bound.** With k recent exclusions, the next needs a delay of 2^k R / 2. So any interval of 64 R has at most 7 exclusions, and n in a row take at least (2^n - 1) R / 2. If none helps, they lose about
 log2(T / R) recoveries in a job of duration T, and at most 7 / 64 of a long one. If the first would help, waiting for it loses R / 2, or the 4 s of evidence if that is more. Both bounds are in terms of the estimate, which is taken as constant.

@@ -4,7 +4,7 @@
 
 Up to 0.4.0 a job's record existed only in etcd, and its absence deleted the job's fragments. Three known issues lost accepted jobs that way: two voters
 that copied a damaged database, a paused voter that did the same, and voters that were rolled back to before a growth. Nine guards around etcd had each
-closed one history and left the next one open. [docs/records.md](../docs/records.md) describes the replacement.
+closed one history and left the next one open. [docs/design/records.md](../docs/design/records.md) describes the replacement.
 
 ## Decisions
 

@@ -2,7 +2,7 @@
 
 ## Problem
 On 400 machines a thread computed for 22 s, but the slowest thread of each operation added up to 90 s, and small exchanges
-took 81 ms instead of 19. The trace (`docs/tracing.md`) of an independent generator's `ids` with 80 million states on 16 virtual machines
+took 81 ms instead of 19. The trace (`docs/reference/tracing.md`) of an independent generator's `ids` with 80 million states on 16 virtual machines
 with 2 cores, one run:
 
 | wall | mean rank, processor time | mean rank | slower rank of a node | slowest rank | encoding and decoding | network |

@@ -93,7 +93,7 @@ had pushed the parts out of the page cache, so the two rows do not compare the p
 
 ### The phases with sweep rounds
 
-[docs/tracing.md](../docs/tracing.md#the-long-tail) defines the columns. They are seconds, summed over the operations of a phase. `index` builds the sweep graph and the regions.
+[docs/reference/tracing.md](../docs/reference/tracing.md#the-long-tail) defines the columns. They are seconds, summed over the operations of a phase. `index` builds the sweep graph and the regions.
 `end` minus `last` is the sending and decoding after the last arrival; what is sent before that shows as waiting for a `core`.
 
 | arrival | operations | 50% | 90% | last | end |

@@ -1,4 +1,4 @@
-// Prints the statistics by which docs/generators.md compares generated automata with real ones.
+// Prints the statistics by which docs/reference/generators.md compares generated automata with real ones.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-// Times the construction and the operations of SweepGraph (docs/algorithm.md).
+// Times the construction and the operations of SweepGraph (docs/design/algorithm.md).
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

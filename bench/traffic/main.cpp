@@ -1,5 +1,5 @@
 // Counts the collective operations, the bytes, the processor time and the memory of each step of a job, with
-// the messages and the log of a cluster (docs/algorithm.md).
+// the messages and the log of a cluster (docs/design/algorithm.md).
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-// Times verification alone (docs/verification.md).
+// Times verification alone (docs/design/verification.md).
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

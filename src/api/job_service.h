@@ -118,7 +118,7 @@ class JobService {
   /// must identify the input, by the digest if the job has refused a different one. Records a refusal.
   virtual nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) = 0;
 
-  /// Returns the object that docs/openapi.yaml calls Status.
+  /// Returns the object that docs/reference/openapi.yaml calls Status.
   virtual nlohmann::json get_status(const std::string& name) = 0;
 
   /// Returns the status once its `revision` exceeds `revision`, or after `timeout`.

@@ -1,5 +1,5 @@
-// What the refinement hands to the verifier. The verifier trusts none of it. docs/verification.md has the
-// proofs.
+// What the refinement hands to the verifier. The verifier trusts none of it. docs/design/verification.md has
+// the proofs.
 //
 // Round 0 splits the root block by label. Round t > 0 splits each block by the blocks that the targets of its
 // members had after round t - 1 and, if the round has a RoundRule, also by the members' result_t. Each output

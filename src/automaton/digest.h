@@ -11,8 +11,8 @@
 
 namespace dfamin {
 
-/// The digest of an automaton is digest_shape plus the digest of all its rows (docs/formats.md). The share of
-/// a range is the digest of its rows, plus digest_shape if it has state 0.
+/// The digest of an automaton is digest_shape plus the digest of all its rows (docs/reference/formats.md).
+/// The share of a range is the digest of its rows, plus digest_shape if it has state 0.
 std::uint64_t digest_shape(const Shape& shape);
 
 /// `table` holds rows as in a table part of the version that writers choose for `shape`.

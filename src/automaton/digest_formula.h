@@ -4,7 +4,7 @@
 
 namespace dfamin {
 
-/// How a row enters the digest (docs/formats.md). A job keeps the formula that it was created with.
+/// How a row enters the digest (docs/reference/formats.md). A job keeps the formula that it was created with.
 enum class DigestFormula : std::uint8_t {
   kSeeded = 1,   ///< The state is only the seed of the row's hash. Of the jobs of releases before 0.4.0.
   kCurrent = 2,  ///< Where has_weak_seed holds, that hash is hashed again together with the state.

@@ -1,4 +1,4 @@
-// Part files and their headers (docs/formats.md). Every function throws InvalidInputError for bad input.
+// Part files and headers (docs/reference/formats.md). All functions throw InvalidInputError for bad input.
 #pragma once
 
 #include <filesystem>

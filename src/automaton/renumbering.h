@@ -1,5 +1,5 @@
 // If the user's numbering scatters similar rows, the engine minimizes an *internal* automaton: the same one
-// in a better numbering. See docs/numbering.md.
+// in a better numbering. See docs/reference/numbering.md.
 #pragma once
 
 #include "automaton/dataset.h"

@@ -1,4 +1,4 @@
-// Replaces a file and the files that belong to it as one unit (docs/formats.md).
+// Replaces a file and the files that belong to it as one unit (docs/reference/formats.md).
 #pragma once
 
 #include <functional>

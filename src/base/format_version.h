@@ -1,4 +1,4 @@
-// Every stored and wire format carries a version. docs/internal-formats.md lists them.
+// Every stored and wire format carries a version. docs/design/internal-formats.md lists them.
 #pragma once
 
 #include <fmt/core.h>

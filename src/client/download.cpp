@@ -213,7 +213,7 @@ nlohmann::ordered_json describe_download(const JobResult& result, const Download
         "worker_count", "created_at", "submitted_at", "finished_at", "phase_seconds"}) {
     report[name] = result.status.value(name, nlohmann::json());
   }
-  // A job is complete only after the verifier's checks, which docs/verification.md lists.
+  // A job is complete only after the verifier's checks, which docs/design/verification.md lists.
   std::vector<std::string> checks = {"stored_input", "numbering",  "equivalence",
                                      "reachability", "minimality", "downloaded_rows"};
   if (get_shard_field(result, "shard_count") != 0) checks.emplace(checks.begin(), "shard_records");

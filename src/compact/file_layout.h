@@ -1,4 +1,4 @@
-// The sections of a compact file (docs/compact-files.md).
+// The sections of a compact file (docs/reference/compact-files.md).
 #pragma once
 
 #include "automaton/part.h"

@@ -1,4 +1,4 @@
-// The record of one state in a compact file (docs/compact-files.md).
+// The record of one state in a compact file (docs/reference/compact-files.md).
 #pragma once
 
 #include <cstring>

@@ -87,7 +87,7 @@ struct NodeConfig {
 
   /// The operator's statement that the machine's disk is never rolled back to a snapshot. A majority of the
   /// voters then resumes after a power loss. Off by default, because a rollback could then lose accepted
-  /// jobs. See journal/bug-known-6-two-snapshots-lose-job.md.
+  /// jobs. See journal/bugs/etcd/two-snapshots-lose-job.md.
   bool no_disk_rollback = false;
 
   std::vector<std::string> initial_hosts;  ///< By node ID, to name the nodes that never register.

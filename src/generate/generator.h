@@ -1,4 +1,4 @@
-// Test automata whose minimal size is known by construction (docs/generators.md).
+// Test automata whose minimal size is known by construction (docs/reference/generators.md).
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// A generated automaton as the shard files of a distributed compiler (docs/generators.md).
+// A generated automaton as the shard files of a distributed compiler (docs/reference/generators.md).
 #pragma once
 
 #include "automaton/part.h"

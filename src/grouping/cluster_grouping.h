@@ -1,4 +1,4 @@
-// Makes ordinary rows of the stored records of shard files, on the ranks of a job (docs/shard-grouping.md).
+// Makes ordinary rows of the stored records of shard files, on a job's ranks (docs/design/shard-grouping.md).
 #pragma once
 
 #include "automaton/input_segment.h"

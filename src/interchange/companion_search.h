@@ -1,4 +1,4 @@
-// Which symbol table and label file belong to an automaton file (docs/interchange.md). Errors are
+// Which symbol table and label file belong to an automaton file (docs/reference/interchange.md). Errors are
 // InvalidInputError.
 //
 // The sibling record decides by content. Without one, a file has its own companions and the *orphans*, which

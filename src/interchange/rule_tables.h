@@ -1,4 +1,4 @@
-// The CSV files of label tables and byte classes (docs/rules.md). Errors are InvalidInputError.
+// The CSV files of label tables and byte classes (docs/reference/rules.md). Errors are InvalidInputError.
 #pragma once
 
 #include "automaton/rule_tables.h"

@@ -1,4 +1,4 @@
-// The record of which companions belong to the content of each sibling (docs/interchange.md).
+// The record of which companions belong to the content of each sibling (docs/reference/interchange.md).
 //
 // The *siblings* of a file have its name, apart from the extension of gzip or zstd. Compression moves content
 // from one to another, and leaves the symbol table and the label file behind.

@@ -1,4 +1,4 @@
-// The text formats of automata (docs/interchange.md).
+// The text formats of automata (docs/reference/interchange.md).
 #pragma once
 
 #include <filesystem>

@@ -1,6 +1,6 @@
 // Up to release 0.3.0, the answer of one etcd member accepted a job, and `cluster recover` could make the
 // members diverge. So the database that a voter discards can have accepted jobs that nothing else has. No
-// clock and no sockets. See journal/bug-upgrade-discards-diverged-survivor.md.
+// clock and no sockets. See journal/bugs/etcd/upgrade-discards-diverged-survivor.md.
 #pragma once
 
 #include "etcd/supervisor/database_file.h"

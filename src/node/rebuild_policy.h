@@ -1,5 +1,5 @@
 // When the nodes rebuild etcd by themselves. Pure functions. A rebuild is safe at any time, but stops all
-// jobs for seconds and loads etcd, so it must not be the answer to an overload. See docs/records.md.
+// jobs for seconds and loads etcd, so it must not be the answer to an overload. See docs/design/records.md.
 #pragma once
 
 #include <map>

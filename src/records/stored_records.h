@@ -1,5 +1,5 @@
-// What every member stores of etcd's content. See docs/records.md. All types are aggregates, and so can be
-// part of a message.
+// What every member stores of etcd's content. See docs/design/records.md. All types are aggregates, and so
+// can be part of a message.
 #pragma once
 
 #include <map>

@@ -11,7 +11,7 @@ namespace dfamin {
 
 inline constexpr std::uint32_t kFirstSeed = 1;
 /// Chosen patterns can fail the first attempt, and collisions fail all others with a probability below 2^-64
-/// up to 2^40 states. See "Collisions" in docs/algorithm.md.
+/// up to 2^40 states. See "Collisions" in docs/design/algorithm.md.
 inline constexpr std::uint32_t kMaxSeedCount = 11;
 /// An input with scattered targets needs this many times RefineOptions::min_swept_state_count states for
 /// sweep rounds: they cost it up to three times the processor time, which only many machines win back.

@@ -1,4 +1,4 @@
-// Index rounds and jumps in the memory of sweep rounds (docs/memory.md, "Deep inputs").
+// Index rounds and jumps in the memory of sweep rounds (docs/reference/memory.md, "Deep inputs").
 #pragma once
 
 #include <functional>

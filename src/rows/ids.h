@@ -1,5 +1,5 @@
-// The ID types. The code that uses them is compiled once for each IdWidth (docs/architecture.md), and this is
-// the only file that may test DFAMIN_ID_BITS. Code that is compiled once gets the 32-bit types.
+// The ID types. The code that uses them is compiled once for each IdWidth (docs/design/architecture.md), and
+// this is the only file that may test DFAMIN_ID_BITS. Code that is compiled once gets the 32-bit types.
 #pragma once
 
 #include <concepts>

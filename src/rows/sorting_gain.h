@@ -1,4 +1,4 @@
-// What sorting saves, estimated from a sample of the rows. See docs/numbering.md.
+// What sorting saves, estimated from a sample of the rows. See docs/reference/numbering.md.
 #pragma once
 
 #include "rows/packed_rows.h"

@@ -1,4 +1,4 @@
-// The HTTPS API of a node (docs/openapi.yaml), with the status page and the metrics.
+// The HTTPS API of a node (docs/reference/openapi.yaml), with the status page and the metrics.
 #pragma once
 
 #include <atomic>

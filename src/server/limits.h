@@ -1,4 +1,4 @@
-// The limits of a node's HTTP server. docs/api.md states them.
+// The limits of a node's HTTP server. docs/reference/api.md states them.
 #pragma once
 
 #include <algorithm>

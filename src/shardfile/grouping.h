@@ -1,4 +1,4 @@
-// Builds the automaton that shard files stand for, in the memory of one machine (docs/shards.md).
+// Builds the automaton that shard files stand for, in the memory of one machine (docs/reference/shards.md).
 #pragma once
 
 #include "shardfile/shard_file.h"

@@ -1,5 +1,5 @@
-// The headers and records of shard files (docs/shards.md). Every function throws InvalidInputError for bad
-// input.
+// The headers and records of shard files (docs/reference/shards.md). Every function throws InvalidInputError
+// for bad input.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// The form in which a cluster stores and exchanges the records of shard files (docs/shard-grouping.md).
+// How a cluster stores and exchanges the records of shard files (docs/design/shard-grouping.md).
 #pragma once
 
 #include <array>

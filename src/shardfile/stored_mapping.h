@@ -1,4 +1,4 @@
-// What a cluster stores about shard files, besides the rows that it makes of them (docs/shard-grouping.md).
+// What a cluster stores about shard files, besides the rows made of them (docs/design/shard-grouping.md).
 // The decoders throw CorruptDataError.
 #pragma once
 

@@ -1,4 +1,4 @@
-// Tells the garbage among the segments of an unfinished job from those that it needs. See docs/storage.md.
+// Tells an unfinished job's garbage segments from those that it needs. See docs/design/storage.md.
 #pragma once
 
 #include <map>

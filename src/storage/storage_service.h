@@ -1,4 +1,4 @@
-// Erasure-coded, checksummed, immutable segments on the disks of a cluster. See docs/storage.md.
+// Erasure-coded, checksummed, immutable segments on the disks of a cluster. See docs/design/storage.md.
 #pragma once
 
 #include <chrono>

@@ -1,5 +1,5 @@
 // Proves that the user's input and result are the internal ones in another numbering. Uses nothing of
-// renumber/, and trusts no permutation. docs/numbering.md has the checks, their proof and the error bound.
+// renumber/, and trusts no permutation. docs/reference/numbering.md has the checks, proof and error bound.
 #pragma once
 
 #include "automaton/renumbering.h"

@@ -1,5 +1,5 @@
 // Proves, from stored bytes, that an output is the minimal automaton of an input. Uses nothing of refine/.
-// docs/verification.md has the checks, their proof and the error bound.
+// docs/design/verification.md has the checks, their proof and the error bound.
 #pragma once
 
 #include <chrono>

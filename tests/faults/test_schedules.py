@@ -1,4 +1,4 @@
-"""A short set of fault schedules. docs/testing.md shows how to run longer campaigns."""
+"""A short set of fault schedules. docs/design/testing.md shows how to run longer campaigns."""
 
 import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY

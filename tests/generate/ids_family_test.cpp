@@ -1,4 +1,4 @@
-// The expected ranges are those of automata compiled from public rule sets (docs/generators.md).
+// The expected ranges are those of automata compiled from public rule sets (docs/reference/generators.md).
 #include <gmock/gmock.h>
 
 #include <algorithm>

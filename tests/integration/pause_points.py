@@ -1,4 +1,4 @@
-"""Holds a job at a chosen point, so that no test races it. See "Pause points" in docs/testing.md."""
+"""Holds a job at a chosen point, so that no test races it. See "Pause points" in docs/design/testing.md."""
 
 import itertools
 import json

@@ -1,4 +1,4 @@
-"""The digest as docs/formats.md and docs/upgrades.md define it."""
+"""The digest as docs/reference/formats.md and docs/reference/upgrades.md define it."""
 
 import struct
 from pathlib import Path

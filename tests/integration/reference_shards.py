@@ -1,4 +1,4 @@
-"""Shard files and their meaning as docs/shards.md defines them, and Moore's algorithm."""
+"""Shard files and their meaning as docs/reference/shards.md defines them, and Moore's algorithm."""
 
 import itertools
 import random

@@ -1,4 +1,4 @@
-"""Checks the includes of src/ against the module table of docs/architecture.md."""
+"""Checks the includes of src/ against the module table of docs/design/architecture.md."""
 
 import functools
 import re
@@ -10,7 +10,7 @@ SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
 
 def read_allowed_dependencies():
     """Returns the transitive closure of the table, whose rows name only earlier modules."""
-    page = (PROJECT_DIRECTORY / "docs/architecture.md").read_text()
+    page = (PROJECT_DIRECTORY / "docs/design/architecture.md").read_text()
     allowed = {}
     for module, dependencies in re.findall(r"^\| `([a-z]+)` \|.*\|(.*)\|$", page, re.MULTILINE):
         allowed[module] = {module}.union(*(allowed[name] for name in re.findall(r"\w+", dependencies)))

@@ -208,7 +208,8 @@ def test_changed_permissions_are_no_restore(tmp_path, is_running):
 
 def run_documented_command(cluster, node_id, step):
     """Runs the command that follows `step` in operations.md on a machine, and returns its exit code."""
-    command, = re.findall(f"{step}[^`]*`(.*?)`", (PROJECT_DIRECTORY / "docs/operations.md").read_text())
+    page = (PROJECT_DIRECTORY / "docs/reference/operations.md").read_text()
+    command, = re.findall(f"{step}[^`]*`(.*?)`", page)
     return subprocess.run(["sh", "-c", command], cwd=cluster.get_machine(node_id)).returncode
 
 

@@ -15,7 +15,7 @@ import pytest
 import yaml
 from local_cluster import PROJECT_DIRECTORY, TIMEOUT_SECONDS, wait_until
 
-DESCRIPTION = yaml.safe_load((PROJECT_DIRECTORY / "docs/openapi.yaml").read_text())
+DESCRIPTION = yaml.safe_load((PROJECT_DIRECTORY / "docs/reference/openapi.yaml").read_text())
 OPERATIONS = {operation["operationId"]: (method, path) for path, item in DESCRIPTION["paths"].items()
               for method, operation in item.items() if method != "parameters"}
 PROTECTED_ROUTES = [route for operation_id, route in OPERATIONS.items() if operation_id != "get_health"]

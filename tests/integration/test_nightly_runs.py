@@ -319,7 +319,8 @@ def test_standard_output_is_refused_before_the_upload(cluster, job_name, digests
 @pytest.mark.parametrize("failing_word",
                          ["init", "bootstrap", "min-nodes", "create", "dfamin upload", "uploaded", None])
 def test_one_night_recipe_stops_at_its_first_failure(tmp_path, failing_word):
-    section = (PROJECT_DIRECTORY / "docs/operations.md").read_text().split("### A cluster for one night")[1]
+    page = (PROJECT_DIRECTORY / "docs/reference/operations.md").read_text()
+    section = page.split("### A cluster for one night")[1]
     mock = ('#!/bin/sh\necho "$*" >> calls\n[ "$2" != init ] || echo host /cluster/node-0\n'
             f'case "$*" in *"{failing_word}"*) exit 1;; esac\n')
     for name in ["dfamin", "ssh", "nightly.sh"]:

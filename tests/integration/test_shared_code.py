@@ -62,7 +62,7 @@ def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monk
 
 
 def test_every_shared_header_is_documented():
-    page = (PROJECT_DIRECTORY / "docs/verification.md").read_text()
+    page = (PROJECT_DIRECTORY / "docs/design/verification.md").read_text()
     headers = {header for path in (PROJECT_DIRECTORY / "src/verify").rglob("*.*")
                for header in re.findall(r'#include "((?!verify/).*)"', path.read_text())}
     assert headers and {header for header in headers if f"`{header}`" not in page} == set()

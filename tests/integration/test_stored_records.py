@@ -1,4 +1,4 @@
-"""Every member stores the job records, so what all etcd databases lose is adopted. See docs/records.md."""
+"""Members store the job records, so what all etcd databases lose is adopted (docs/design/records.md)."""
 
 import base64
 import json

@@ -43,7 +43,7 @@ TEST(MinimizeTest, MergesStatesAndMapsUnreachableOnes) {
 }
 
 TEST(MinimizeTest, RestoresTheNumberingOfALargeScatteredInput) {
-  // Random copies of few rows satisfy the rule of docs/numbering.md. Only one state in kSpacing is reachable.
+  // Random copies of few rows meet the rule in docs/reference/numbering.md. One in kSpacing is reachable.
   constexpr std::uint32_t kRowCount = 1 << 13;
   constexpr std::uint32_t kSpacing = 1 << 9;
   constexpr std::uint32_t kSymbolCount = 8;

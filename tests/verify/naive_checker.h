@@ -22,7 +22,7 @@ using ViolationCounts = std::array<std::size_t, kMinimalityCheckCount>;
 /// Returns nothing if the lineage, a rule or a record is malformed. Requires valid output targets.
 std::optional<ViolationCounts> count_violations(const Proof& proof);
 
-/// The checks of docs/verification.md, state by state and without hashes: the oracle for the verifier.
+/// The checks of docs/design/verification.md, state by state and without hashes: the oracle for the verifier.
 bool is_valid_proof(const Proof& proof);
 
 }  // namespace dfamin

@@ -1,4 +1,4 @@
-// The etcd keys of the cluster module that every member stores. See docs/records.md.
+// The etcd keys of the cluster module that every member stores. See docs/design/records.md.
 #pragma once
 
 #include "cluster/membership/cluster_view.h"

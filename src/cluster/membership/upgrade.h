@@ -1,5 +1,5 @@
 // The cluster has one version at a time, and only the nodes of that version are alive. Any other node is on
-// standby: it runs its etcd member, but neither computes nor writes or deletes data. See docs/upgrades.md.
+// standby: it runs its etcd member, but computes, writes and deletes nothing (docs/reference/upgrades.md).
 #pragma once
 
 #include "cluster/membership/registration.h"

@@ -20,8 +20,8 @@ struct HostEntry {
 /// Throws InvalidInputError, also for a zone that is likely a port or another host, unless `text` has a port.
 HostEntry parse_host_entry(const std::string& text);
 
-/// Reads one entry per line, or a table with a header (docs/operations.md). Ignores blank lines and comments
-/// from `#`. Throws InvalidInputError with the line number.
+/// Reads one entry per line, or a table with a header (docs/reference/hosts-file.md). Ignores blank lines
+/// and comments from `#`. Throws InvalidInputError with the line number.
 std::vector<HostEntry> read_hosts_file(const std::filesystem::path& file);
 
 }  // namespace dfamin

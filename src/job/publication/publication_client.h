@@ -1,4 +1,4 @@
-// How any node waits for a publication. See docs/records.md.
+// How any node waits for a publication. See docs/design/records.md.
 #pragma once
 
 #include <atomic>

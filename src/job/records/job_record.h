@@ -71,7 +71,7 @@ struct Recovery {
 };
 
 /// The input of a job of shard files. Its first epoch groups their records into rows, and ends by entering
-/// those in the JobSpecification. See docs/shard-grouping.md.
+/// those in the JobSpecification. See docs/design/shard-grouping.md.
 struct ShardSpecification {
   ShardShape shape;    ///< Zero for any other job.
   SegmentRef records;  ///< Holds the InputManifest of the records.

@@ -1,4 +1,4 @@
-// The order in which accepted jobs get nodes. See "The queue" in docs/scheduling.md.
+// The order in which accepted jobs get nodes. See "The queue" in docs/reference/scheduling.md.
 #pragma once
 
 #include <tuple>

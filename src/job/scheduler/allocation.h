@@ -1,4 +1,4 @@
-// Divides the nodes among concurrent jobs, without I/O or clocks. See docs/scheduling.md.
+// Divides the nodes among concurrent jobs, without I/O or clocks. See docs/reference/scheduling.md.
 #pragma once
 
 #include "job/scheduler/decisions.h"

@@ -1,4 +1,4 @@
-// Decides which waiting job starts, and which running ones yield to it. See docs/scheduling.md.
+// Decides which waiting job starts, and which running ones yield to it. See docs/reference/scheduling.md.
 #pragma once
 
 #include <variant>

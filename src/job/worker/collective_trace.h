@@ -1,4 +1,4 @@
-// A CSV file with one line per collective operation of a node. The columns are listed in docs/tracing.md.
+// A CSV file with one line per collective operation of a node. Columns: docs/reference/tracing.md.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// Lets a test hold a job at a chosen point. See "Pause points" in docs/testing.md.
+// Lets a test hold a job at a chosen point. See "Pause points" in docs/design/testing.md.
 #pragma once
 
 #include <atomic>

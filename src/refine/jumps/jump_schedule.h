@@ -1,7 +1,7 @@
 // When to jump. Nobody knows how many rounds remain, or whether a jump will save them, so this is a ski
 // rental problem. A jump is priced at half of RefineOptions::rounds_per_jump, and is due after that many
-// plain rounds; sooner only in proportion to the evidence that many more remain. docs/algorithm.md states the
-// bound.
+// plain rounds; sooner only in proportion to the evidence that many more remain. docs/design/algorithm.md
+// states the bound.
 //
 // Every decision is a function of the automaton and the rounds so far, so that the numbering depends on no
 // timing, topology or failure.

@@ -1,4 +1,4 @@
-// Evaluates all paths of a graph in which each node has at most one successor. See docs/paths.md.
+// Evaluates all paths of a graph in which each node has at most one successor. See docs/design/paths.md.
 //
 // Doubling takes the fewest exchanges, but each of its steps costs every link a message. So links first
 // *contract* until they lead to few nodes, and only those nodes double.

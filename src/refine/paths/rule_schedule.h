@@ -1,4 +1,4 @@
-// Which equation each sweep round solves. See "The schedule" in docs/paths.md.
+// Which equation each sweep round solves. See "The schedule" in docs/design/paths.md.
 #pragma once
 
 #include "checkpoint/checkpoint.h"

@@ -7,7 +7,7 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Some members of one block with one fingerprint. docs/algorithm.md bounds the probability of a collision.
+/// Some members of one block with one fingerprint. docs/design/algorithm.md bounds the collision probability.
 struct Key {
   /// The most bits of `tail` that KeyGrouper can sort by.
   static constexpr unsigned kMaxTailBits = kIdWidth == IdWidth::k64 ? 24 : 16;

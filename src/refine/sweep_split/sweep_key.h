@@ -29,7 +29,7 @@ struct SweepKey {
   CompactRank source;  ///< The rank of `first_state`.
 };
 
-/// In bytes. See "Collisions" in docs/algorithm.md.
+/// In bytes. See "Collisions" in docs/design/algorithm.md.
 constexpr unsigned get_light_fingerprint_size(std::uint64_t state_count) {
   constexpr unsigned kSpareBitCount = 24;
   return std::clamp((get_bit_width(state_count) + kSpareBitCount + 7) / 8, 6U, 8U);

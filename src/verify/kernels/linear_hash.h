@@ -1,6 +1,6 @@
 // A hash of 32-bit words: three sums modulo 2^64 of each word times its own uniform 32-bit coefficient. Two
 // different sequences of words have the same hash with a probability of at most 2^-96
-// (docs/verification.md).
+// (docs/design/verification.md).
 #pragma once
 
 #include <array>

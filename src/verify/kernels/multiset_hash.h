@@ -1,4 +1,4 @@
-// A universal hash of multisets. docs/verification.md proves its error bound.
+// A universal hash of multisets. docs/design/verification.md proves its error bound.
 #pragma once
 
 #include <array>

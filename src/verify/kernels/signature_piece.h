@@ -1,4 +1,4 @@
-// What the signatures of a piece read of the certificate. docs/verification.md proves that it suffices.
+// What the signatures of a piece read of the certificate. docs/design/verification.md proves it sufficient.
 #pragma once
 
 #include "rows/packed_rows.h"

@@ -1,6 +1,6 @@
 // Proves that stored rows, IDs and labels are exactly what the records of shard files stand for. Uses nothing
-// of grouping/, and trusts no mapping. docs/shard-grouping.md has the checks, their proof and the error
-// bound.
+// of grouping/, and trusts no mapping. docs/design/shard-grouping.md has the checks, their proof and the
+// error bound.
 #pragma once
 
 #include "automaton/input_segment.h"

@@ -1,4 +1,4 @@
-"""Checks a history against the guarantees of docs/guarantees.md."""
+"""Checks a history against the guarantees of docs/reference/guarantees.md."""
 
 from dataclasses import dataclass
 

@@ -10,7 +10,7 @@ from .job_history import JobHistory, describe_reply
 BAD_INPUT_EXIT_CODE = 2
 MIN_ENFORCED_MEMORY_MIB = 128
 MAX_POSTPONEMENT_COUNT = 1
-MAX_STALL_SECONDS = 30  # Three times the longest pause in the table of docs/guarantees.md.
+MAX_STALL_SECONDS = 30  # Three times the longest pause in the table of docs/reference/guarantees.md.
 
 
 def check_progress(history: History, jobs: list[JobHistory]) -> Iterator[str]:
