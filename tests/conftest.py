@@ -8,6 +8,8 @@ import pytest
 from core_slots import CoreSlots
 from failure_evidence import EvidenceCollector
 
+pytest.register_assert_rewrite("support")
+
 CORE_SLOTS = pytest.StashKey[CoreSlots]()
 EVIDENCE = pytest.StashKey[EvidenceCollector]()
 HAS_FAILED = pytest.StashKey[bool]()

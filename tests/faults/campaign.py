@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 from pathlib import Path
 
-from local_cluster import BINARY, PROJECT_DIRECTORY
+from support.local_cluster import BINARY, PROJECT_DIRECTORY
 
 from .checker import Violation, check_history
 from .checker.coverage import count_coverage, format_coverage

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from local_cluster import PROJECT_DIRECTORY
+from support.local_cluster import PROJECT_DIRECTORY
 
 from .campaign import INPUT_DIRECTORY_NAME, Campaign
 

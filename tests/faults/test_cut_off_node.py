@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from local_cluster import PROJECT_DIRECTORY, CommandRunner
+from support.local_cluster import PROJECT_DIRECTORY, CommandRunner
 
 from .clients.observer import connect_to_node
 from .injector.network import get_address

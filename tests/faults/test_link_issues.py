@@ -10,8 +10,8 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from local_cluster import PROJECT_DIRECTORY, TIMEOUT_SECONDS, CommandRunner
-from test_known_issues import KnownIssueError, require_promise
+from support.known_issues import KnownIssueError, require_promise
+from support.local_cluster import PROJECT_DIRECTORY, TIMEOUT_SECONDS, CommandRunner
 
 from .clients.client_config import copy_config
 from .injector.network import get_address, get_namespace

@@ -1,7 +1,7 @@
 """Every mutation still applies to the sources."""
 
 import pytest
-from local_cluster import PROJECT_DIRECTORY
+from support.local_cluster import PROJECT_DIRECTORY
 
 from .mutations import MUTATIONS, apply_edit
 

@@ -1,7 +1,7 @@
 """A short set of fault schedules. docs/design/testing.md shows how to run longer campaigns."""
 
 import pytest
-from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
+from support.earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
 
 from .campaign import Campaign
 from .clients.workloads import DEFAULT_WORKLOADS

@@ -3,6 +3,6 @@ dfamin_add_test(generate
   LIBRARIES dfamin_generate dfamin_statistics
 )
 
-# For tests/integration/test_admitted_shapes.py.
+# For tests/integration/jobs/test_admitted_shapes.py.
 add_executable(write_shape write_shape.cpp)
 target_link_libraries(write_shape PRIVATE dfamin_base)

@@ -2,8 +2,8 @@ import itertools
 from contextlib import ExitStack, contextmanager
 
 import pytest
-from local_cluster import CommandRunner, LocalCluster
-from small_automata import read_table
+from support.local_cluster import CommandRunner, LocalCluster
+from support.small_automata import read_table
 
 JOB_NUMBERS = itertools.count()
 

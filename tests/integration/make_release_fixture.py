@@ -1,4 +1,4 @@
-"""Records the data of a cluster of DFAMIN_BINARY in releases/VERSION.tar.xz, for test_upgrade.py.
+"""Records the data of a cluster of DFAMIN_BINARY in upgrade/releases/VERSION.tar.xz, for test_upgrade.py.
 
 The cluster is killed while it has a complete, a running, a queued and a partly uploaded job. From release
 0.4.0 on, it also has the jobs of `create_further_jobs`. The archive holds no certificate or key, because
@@ -13,10 +13,10 @@ import signal
 import tempfile
 from pathlib import Path
 
-from earlier_releases import RELEASE_DIRECTORY
-from local_cluster import LocalCluster, run_program, wait_until
-from pause_points import DIRECTORY_VARIABLE, JobPause
-from small_automata import write_table, write_text
+from support.earlier_releases import RELEASE_DIRECTORY
+from support.local_cluster import LocalCluster, run_program, wait_until
+from support.pause_points import DIRECTORY_VARIABLE, JobPause
+from support.small_automata import write_table, write_text
 
 NODE_COUNT = 3
 CENTURY_SECONDS = 100 * 365 * 24 * 3600

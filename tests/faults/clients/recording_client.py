@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from local_cluster import BINARY, TIMEOUT_SECONDS
+from support.local_cluster import BINARY, TIMEOUT_SECONDS
 
 from ..history import HistoryWriter, Reply
 

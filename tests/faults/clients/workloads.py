@@ -12,8 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from earlier_releases import PREVIOUS_BINARY
-from local_cluster import BINARY, CommandRunner, run_program
+from support.earlier_releases import PREVIOUS_BINARY
+from support.local_cluster import BINARY, CommandRunner, run_program
 
 from .oracle import HEADER, UNREACHABLE, minimize_table, slice_result
 

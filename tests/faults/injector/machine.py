@@ -9,8 +9,8 @@ import uuid
 from contextlib import suppress
 from pathlib import Path
 
-from full_pipe import fill_pipe
-from local_cluster import BINARY
+from support.full_pipe import fill_pipe
+from support.local_cluster import BINARY
 
 from ..history import HistoryWriter
 from .disk import Disk

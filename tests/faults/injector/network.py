@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from name_server import start_name_server
+from support.name_server import start_name_server
 
 from .delay_line import start_delay_line
 from .sandbox import STATE_DIRECTORY, run_tool

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 
-from name_server import DNS_PORT
+from support.name_server import DNS_PORT
 
 from .network import match_packets
 from .process_faults import cut_power, repeat_fault

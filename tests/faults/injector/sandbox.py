@@ -6,8 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
-from local_cluster import BINARY
+from support.earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
+from support.local_cluster import BINARY
 
 UNSHARE_COMMAND = ("unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc")
 STATE_DIRECTORY = Path("/run")  # A private tmpfs. `ip netns` keeps its files here too.

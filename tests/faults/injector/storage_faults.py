@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from local_cluster import CommandRunner
+from support.local_cluster import CommandRunner
 
 from ..clients.workloads import make_download_options
 from .disk_faults import FileDamage, damage_files, replace_disks

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from local_cluster import CommandRunner
+from support.local_cluster import CommandRunner
 
 from ..clients.client_config import copy_config
 from ..clients.client_group import LIVENESS_TIMEOUT_SECONDS

@@ -1,0 +1,121 @@
+"""The status page in headless Chromium."""
+
+import os
+import time
+
+from support.browser import open_page
+from support.local_cluster import wait_until
+from support.pause_points import JobPause
+
+
+def test_page_shows_jobs_and_nodes(cluster, complete_job, tmp_path):
+    name = complete_job["name"]
+    with open_page(cluster, f"/?job={name}", tmp_path) as page:
+        source = page.evaluate_script("document.body.innerHTML")
+        assert page.take_screenshot().startswith(b"\x89PNG")
+        assert not [entry for entry in page.log_entries
+                    if entry["source"] == "security" and "favicon" not in entry["text"]]
+
+    assert f'<h2>{name}: <span class="complete">complete</span></h2>' in source
+    assert f'<a href="/?job={name}">' in source
+    assert f"<td>Result digest</td><td>{complete_job['digest']}</td>" in source
+    assert f"<td>Input digest</td><td>{complete_job['input_digest']}</td>" in source
+    assert time.strftime("<td>Finished</td><td>%F %T UTC", time.gmtime(complete_job["finished_at"])) in source
+    assert source.count("<progress") == len(complete_job["phase_seconds"])
+    assert len(source.split('points="')[1].split('"')[0].split()) == len(complete_job["blocks_by_round"]) > 1
+    assert "of 3 nodes healthy" in source
+
+
+def test_refresh_keeps_scroll_positions_and_selection_and_marks_a_stale_page(start_cluster, small_input,
+                                                                             tmp_path):
+    cluster = start_cluster(1)
+    digest = cluster.run_json("submit", "nightly-2031-04-05", small_input, "--wait")["digest"]
+    read_position = "[scrollY, document.querySelector('#jobs .scroll').scrollLeft, getSelection()].join()"
+    with open_page(cluster, "/?job=nightly-2031-04-05", tmp_path) as page:
+        page.set_viewport(390, 400)
+        assert page.evaluate_script("document.documentElement.scrollWidth") <= 390
+        assert page.evaluate_script("document.querySelector('#jobs a').getClientRects().length") == 1
+        page.evaluate_script("scrollTo(0, 200); document.querySelector('#jobs .scroll').scrollLeft = 50;"
+                             "getSelection().selectAllChildren(document.querySelector('#job tr:last-child "
+                             "td:last-child')); document.documentElement.style.overflowAnchor = 'none'")
+        cluster.run("upload", "second", small_input)
+        wait_until(lambda: "Jobs: 2" in page.get_text())
+        assert page.evaluate_script(read_position) == f"200,50,{digest}"
+        read_edge = "document.querySelector('#jobs td:nth-child({})').getBoundingClientRect().{}".format
+        assert page.evaluate_script(read_edge(1, "right")) <= page.evaluate_script(read_edge(2, "left"))
+        assert "out of date" not in page.get_text()
+
+        cluster.stop_nodes()
+        wait_until(lambda: "This page is out of date" in page.get_text())
+
+
+def test_page_of_a_paused_node_is_marked_before_its_request_times_out(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    with open_page(cluster, "/", tmp_path) as page:
+        page.evaluate_script("AbortSignal.timeout = () => undefined")
+        with cluster.pause_node(0):
+            wait_until(lambda: "its node does not answer" in page.get_text())
+        wait_until(lambda: "out of date" not in page.get_text())
+
+
+def test_page_tells_a_replaced_token_from_a_silent_node(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    with open_page(cluster, "/", tmp_path) as page:
+        config_file, token = cluster.directory / "node-0/node.toml", cluster.load_config()["token"]
+        config_file.write_text(config_file.read_text().replace(token, token[::-1]))
+        wait_until(lambda: "out of date" in page.get_text())
+        assert "its token is no longer valid" in page.get_text()
+
+
+def test_refused_submit_shows_its_reason_below_newer_jobs(cluster, job_name, small_input):
+    cluster.run("submit", job_name, small_input, "--expect-input-digest", "0" * 16, exit_code=2)
+    cluster.run("submit", f"{job_name}-newer", small_input, "--wait")
+    page = cluster.send_request("GET", f"/?job={job_name}").body.decode()
+    assert "uploading, refused" in page and f"expected {'0' * 16}" in page
+    assert page.index(f">{job_name}-newer</a>") < page.index(f">{job_name}</a>")
+
+
+def test_page_shows_the_parts_of_an_uploading_job(cluster, job_name, tmp_path):
+    for index in (0, 2):
+        part = tmp_path / f"{index}.dfa"
+        cluster.run("generate", "random", "--states", 400, "--part", f"{index}/4", "-o", part)
+        cluster.run("upload", job_name, part)
+    page = cluster.send_request("GET", f"/?job={job_name}").body.decode()
+    assert "200 of 400 states have arrived" in page
+    assert "Complete parts: 2. The first state outside them is 100." in page
+
+
+def test_status_counts_the_rows_of_an_unfinished_part(cluster, job_name, tmp_path):
+    part = tmp_path / "invalid.dfa"
+    cluster.run("generate", "random", "--states", 200_000, "-o", part)
+    with part.open("r+b") as file:
+        file.seek(-4, os.SEEK_END)
+        file.write(b"\xff" * 4)
+    cluster.run("upload", job_name, part, "--threads", 1, exit_code=2)
+
+    wait_until(lambda: 0 < cluster.run_json("status", job_name)["uploaded_state_count"] < 200_000)
+    assert cluster.run_json("status", job_name)["finished_state_count"] == 0
+    text = cluster.run("status", job_name).stdout
+    assert "of 200k states have arrived" in text and "last_progress:" in text and "block_count" not in text
+    assert "Complete parts: 0." in cluster.send_request("GET", f"/?job={job_name}").body.decode()
+
+
+def test_page_shows_no_other_job_for_an_unknown_name(cluster, complete_job):
+    page = cluster.send_request("GET", "/?job=missing").body.decode()
+    assert "No such job" in page and complete_job["digest"] not in page
+
+
+def test_page_allows_no_inline_script_and_reflects_no_query(cluster):
+    response = cluster.send_request("GET", "/?job=<b>reflected")
+    assert response.headers["Content-Security-Policy"].startswith(
+        "default-src 'none'; style-src 'self'; script-src 'self';")
+    assert response.status == 200 and b"reflected" not in response.body
+
+
+def test_time_left_refers_to_a_similar_job_that_was_deleted(start_cluster, small_input):
+    cluster = start_cluster(1)
+    cluster.run("submit", "yesterday", small_input, "--wait")
+    cluster.run("delete", "yesterday")
+    JobPause("today", phase="rounds")
+    cluster.run("submit", "today", small_input)
+    wait_until(lambda: b"job yesterday" in cluster.send_request("GET", "/").body)

@@ -1,0 +1,71 @@
+"""A majority of the members replaces an etcd that has stopped working, and no other."""
+
+import os
+import shutil
+import signal
+
+from support.etcd_faults import hide_restoration, occupy_etcd_port, restore_directories, save_databases
+from support.job_steps import assert_downloads, complete_job
+from support.local_cluster import wait_until
+from support.machine_cluster import MachineCluster
+
+
+def test_quorum_returns_if_a_voter_is_emptied_while_a_rebooted_one_rejoins(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.stop_processes([0], signal.SIGTERM)
+        cluster.simulate_reboot(0)
+        with occupy_etcd_port(cluster, 0):  # Its new member cannot start yet.
+            cluster.start_processes([0])
+            wait_until(lambda: "removed this node's etcd member" in cluster.read_log(0))
+            cluster.stop_processes([1])
+        shutil.rmtree(cluster.get_machine(1) / "data")
+        cluster.start_all()
+        assert_downloads(cluster, "job", digest)
+
+
+def test_power_failure_needs_no_node_that_was_removed(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "job", small_input)
+        for node_id in (2, 1):
+            cluster.run_operator("remove", node_id)
+            cluster.stop_processes([node_id])
+        wait_until(lambda: cluster.get_job_code("job", 0) == 200)
+        cluster.stop_processes([0])
+        cluster.simulate_reboot(0)
+        cluster.start_processes([0])
+        assert_downloads(cluster, "job", digest)
+
+
+def test_etcd_that_has_lost_revisions_is_replaced(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        save_databases(cluster)
+        _, digest = complete_job(cluster, "job", small_input)
+        restore_directories(cluster)
+        cluster.start_processes([0])
+        wait_until(cluster.count_rebuilds)
+        assert_downloads(cluster, "job", digest)
+
+
+def test_store_that_has_missed_a_rebuild_does_not_revive_the_old_etcd(tmp_path, small_input):
+    """Node 1 promises, and then forgets that. With node 2, it has a quorum of the old etcd."""
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        complete_job(cluster, "job", small_input)
+        cluster.stop_processes([1, 2], signal.SIGTERM)
+        shutil.copytree(cluster.get_machine(1), tmp_path / "image")
+        cluster.start_processes([1])
+        cluster.run_operator("recover")
+        cluster.run("delete", "job")
+        cluster.stop_processes([0, 1])
+        shutil.rmtree(cluster.get_machine(1))
+        os.rename(tmp_path / "image", cluster.get_machine(1))
+        hide_restoration(cluster.get_machine(1))  # Only of the etcd directory.
+        cluster.start_processes([1, 2])
+        cluster.wait_for_problem("node 1: it was rebooted, restored or emptied")
+        assert {cluster.get_job_code("job", node_id) for node_id in (1, 2)} == {503}
+        cluster.start_processes([0])
+        assert wait_until(lambda: {cluster.get_job_code("job", 2)} - {0, 503}) == {404}

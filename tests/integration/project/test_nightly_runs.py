@@ -1,0 +1,331 @@
+"""Runs of nightly.sh that overlap or are interrupted, and the recipe that calls it."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+from support.local_cluster import BINARY, PROJECT_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from support.small_automata import read_table, write_table, write_text
+
+# For install_proxy: the first half of `dfamin submit JOB INPUT [--job-id ID] ...`.
+UPLOAD_STEP = f'"{BINARY}" upload "$2" "$3" $(echo "$*" | grep -o -e "--job-id [0-9]*") >&2'
+EXIT_BEFORE_SEAL = f'if [ "$1" = submit ]; then {UPLOAD_STEP}; exit 124; fi'
+
+
+@pytest.fixture
+def digests(dfamin, tmp_path, monkeypatch):
+    """Of the files 0.dfa and 1.dfa, whose only state has that label."""
+    monkeypatch.chdir(tmp_path)
+    paths = [write_table(Path(f"{label}.dfa"), [(label, 0)]) for label in range(2)]
+    return [dfamin.run_json("info", path)["digest"] for path in paths]
+
+
+@contextmanager
+def start_nightly(cluster, *arguments, prefix=(), **variables):
+    environment = {**cluster.environment, "PATH": f"{BINARY.parent}:{os.environ['PATH']}", **variables}
+    with subprocess.Popen([*prefix, PROJECT_DIRECTORY / "examples/nightly.sh", *arguments], env=environment,
+                          start_new_session=True) as process:
+        try:
+            yield process
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def run_nightly(cluster, *arguments, **variables):
+    with start_nightly(cluster, *arguments, **variables) as process:
+        return process.wait(TIMEOUT_SECONDS)
+
+
+def wait_for_first_run(output):
+    wait_until(lambda: any(path.read_text() for path in Path(f"{output}.state").glob("run-*")))
+
+
+def install_proxy(command):
+    """Returns a PATH whose `dfamin` first runs the shell `command`."""
+    path = write_text(Path("bin/dfamin").resolve(), f'#!/bin/sh\n{command}\nexec "{BINARY}" "$@"\n')
+    path.chmod(0o755)
+    return f"{path.parent}:{os.environ['PATH']}"
+
+
+def list_job_names(cluster):
+    return sorted(job["name"] for job in cluster.run_json("jobs"))
+
+
+def test_earlier_run_does_not_replace_a_later_result(cluster, job_name, digests):
+    Path("link.dfa").symlink_to("out.dfa")
+    arguments = ["--uploaded", digests[0], "link.dfa", job_name]
+    with start_nightly(cluster, *arguments) as earlier_run:
+        wait_for_first_run("out.dfa")
+        assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", f"{job_name}-corrected") == 0
+        cluster.run("upload", job_name, "0.dfa")
+        assert earlier_run.wait(TIMEOUT_SECONDS) == 1
+    for path, digest in [("1.dfa", digests[1]), ("absent.dfa", digests[0])]:
+        assert run_nightly(cluster, path, digest, "out.dfa", job_name) == 2
+    assert run_nightly(cluster, *arguments) == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+    for label in [0, 1, 0]:
+        assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", f"{job_name}-reverted") == 0
+        assert read_table(Path("out.dfa"))[0] == [(label, 0)]
+
+
+def test_run_that_failed_at_its_first_request_keeps_its_order(cluster, job_name, digests):
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    assert run_nightly(cluster, *arguments, PATH=install_proxy("exit 124")) == 124
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
+    assert run_nightly(cluster, *arguments) == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+
+
+def test_run_whose_job_was_deleted_keeps_its_order_on_another_day(cluster, job_name, digests):
+    with start_nightly(cluster, "--uploaded", digests[0], "out.dfa", f"nightly-2020-01-01-{digests[0]}"):
+        wait_for_first_run("out.dfa")
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa") == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa", f"{job_name}-reverted") == 0
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa") == 0
+
+
+def test_order_of_runs_does_not_depend_on_their_first_request(cluster, job_name, digests):
+    search_path = install_proxy("touch requested; until [ -e out.dfa ]; do sleep 0.1; done")
+    with start_nightly(cluster, "0.dfa", digests[0], "out.dfa", PATH=search_path) as earlier_run:
+        wait_until(Path("requested").exists)
+        assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
+        assert earlier_run.wait(TIMEOUT_SECONDS) == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+
+
+@pytest.mark.parametrize("name, failing_command", [("nightly-2020-01-01", "jobs"), ("undated", "delete")])
+def test_run_that_failed_in_its_clean_up_keeps_its_order(start_cluster, digests, name, failing_command):
+    cluster = start_cluster(1)
+    search_path = install_proxy(f'[ "$1" != {failing_command} ] || [ ! -e out.dfa ] || exit 124')
+    arguments = ["0.dfa", digests[0], "out.dfa", name]
+    assert run_nightly(cluster, *arguments, PATH=search_path) == 124
+    assert read_table(Path("out.dfa"))[0] == [(0, 0)]
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", "corrected") == 0
+    assert run_nightly(cluster, *arguments) == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+
+
+def test_result_has_the_symbol_names_of_the_input(cluster, job_name, digests):
+    path = write_text(Path("input.att"), "0\t1\t97\t97\n1\t2\t8364\t8364\n2\n")
+    assert run_nightly(cluster, path, cluster.run_json("info", path)["digest"], "out.att", job_name) == 0
+    assert Path("out.att").read_text() == path.read_text()
+
+
+def test_run_resumes_after_midnight(start_cluster, digests):
+    cluster = start_cluster(1)
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    Path("out.dfa.json").mkdir()
+    assert run_nightly(cluster, *arguments, TZ="AAA+12") == 2
+    Path("out.dfa.json").rmdir()
+    for job_count in [1, 2]:  # The second run is that of a new night.
+        assert run_nightly(cluster, *arguments, TZ="BBB-12") == 0
+        assert len(list_job_names(cluster)) == job_count
+    assert [job["state"] for job in cluster.run_json("jobs")] == ["complete"] * 2
+
+
+@pytest.mark.parametrize("interrupted_command", ["create", "submit"])
+def test_run_replaces_a_stale_upload_but_not_its_own(cluster, job_name, digests, interrupted_command):
+    cluster.run("upload", job_name, "1.dfa")
+    arguments = ["0.dfa", digests[0], "out.dfa", job_name]
+    step = 'create "$2" "$3" "$4"' if interrupted_command == "create" else 'upload "$2" "$3" "$4" "$5"'
+    search_path = install_proxy(f'if [ "$1" = {interrupted_command} ]; then "{BINARY}" {step}; exit 124; fi')
+    assert run_nightly(cluster, *arguments, PATH=search_path) == 124
+    job_id = cluster.run_json("status", job_name)["job_id"]
+    assert run_nightly(cluster, *arguments) == 0
+    assert json.loads(Path("out.dfa.json").read_text())["job_id"] == job_id
+    assert read_table(Path("out.dfa"))[0] == [(0, 0)]
+
+
+def test_upload_resumes_after_midnight(start_cluster, digests):
+    cluster = start_cluster(1)
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    assert run_nightly(cluster, *arguments, PATH=install_proxy(EXIT_BEFORE_SEAL), TZ="AAA+12") == 124
+    [job_id] = [job["job_id"] for job in cluster.run_json("jobs")]
+    assert run_nightly(cluster, *arguments, TZ="BBB-12") == 0
+    assert [(job["job_id"], job["state"]) for job in cluster.run_json("jobs")] == [(job_id, "complete")]
+
+
+@pytest.mark.parametrize("time_zone", ["AAA+12", "BBB-12"], ids=["same_day", "next_day"])
+@pytest.mark.parametrize("command", ["cancel", "delete"])
+@pytest.mark.parametrize("has_parts", [False, True])
+def test_resumed_run_does_not_depend_on_its_job(start_cluster, digests, has_parts, command, time_zone):
+    cluster = start_cluster(1)
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    proxy = EXIT_BEFORE_SEAL if has_parts else '[ "$1" != submit ] || { dfamin create "$2"; exit 124; }'
+    assert run_nightly(cluster, *arguments, PATH=install_proxy(proxy), TZ="AAA+12") == 124
+    cluster.run(command, *list_job_names(cluster))
+    assert run_nightly(cluster, *arguments, TZ=time_zone) == 0
+
+
+@pytest.mark.parametrize("has_later_run_ended", [False, True])
+def test_repeated_run_leaves_its_job_name_to_a_later_run(cluster, job_name, digests, has_later_run_ended):
+    earlier, later = ([f"{label}.dfa", digests[label], "out.dfa", job_name] for label in range(2))
+    for arguments in (earlier, later):
+        assert run_nightly(cluster, *arguments, PATH=install_proxy(EXIT_BEFORE_SEAL)) == 124
+    if has_later_run_ended:
+        assert run_nightly(cluster, *later) == 0
+    assert run_nightly(cluster, *earlier) == 1
+    assert run_nightly(cluster, *later) == 0
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+
+
+@pytest.mark.parametrize("first_step", ["true", UPLOAD_STEP], ids=["before_upload", "after_upload"])
+def test_runs_of_one_input_share_the_default_job(start_cluster, digests, first_step):
+    cluster = start_cluster(1)
+    search_path = install_proxy(f'if [ "$1" = submit ]; then {first_step}; touch paused\n'
+                                'until [ -e second.dfa ]; do sleep 0.1; done; fi')
+    with start_nightly(cluster, "0.dfa", digests[0], "first.dfa", PATH=search_path) as first_run:
+        wait_until(Path("paused").exists)
+        assert run_nightly(cluster, "0.dfa", digests[0], "second.dfa") == 0
+        assert first_run.wait(TIMEOUT_SECONDS) == 0
+    assert Path("first.dfa").read_bytes() == Path("second.dfa").read_bytes()
+
+
+def test_run_replaces_a_default_job_that_has_refused_its_input(start_cluster, digests):
+    cluster = start_cluster(1)
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    assert run_nightly(cluster, "absent.dfa", *arguments[1:]) == 2
+    cluster.run("upload", *list_job_names(cluster), "1.dfa")
+    assert [run_nightly(cluster, *arguments) for _ in range(2)][1] == 0
+    assert read_table(Path("out.dfa"))[0] == [(0, 0)]
+
+
+def test_run_can_be_repeated_on_the_same_day(start_cluster, digests):
+    cluster = start_cluster(1)
+    for label in [0, 1, 0]:
+        assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa") == 0
+        assert read_table(Path("out.dfa"))[0] == [(label, 0)]
+    for _ in range(2):
+        assert run_nightly(cluster, "1.dfa", digests[1].upper(), "out.dfa", "nightly-2020-01-01") == 0
+
+
+def test_duplicate_of_a_live_run_fails(cluster, job_name, digests):
+    arguments = ["--uploaded", digests[0], "out.dfa", job_name]
+    with start_nightly(cluster, *arguments) as first_run:
+        wait_for_first_run("out.dfa")
+        assert run_nightly(cluster, *arguments) == 1
+        cluster.run("upload", job_name, "0.dfa")
+        assert first_run.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_uploaded_parts_with_symbol_names_need_the_job_id(cluster, job_name, digests):
+    path = write_text(Path("input.att"), "0\t1\ta\ta\n1\n")
+    job_id = cluster.run("create", job_name).stdout.strip()
+    cluster.run("upload", job_name, path, "--job-id", job_id)
+    arguments = ["--uploaded", cluster.run_json("info", path)["digest"], "out.att", job_name]
+    assert run_nightly(cluster, *arguments) == 2
+    assert run_nightly(cluster, *arguments, NIGHTLY_JOB_ID=job_id) == 0
+    assert Path("out.att").read_text() == path.read_text()
+
+
+def test_missing_part_is_the_reason_of_the_only_job(start_cluster, digests):
+    cluster = start_cluster(1)
+    cluster.run("generate", "random", "--states", 10, "--part", "0/2", "-o", "part.dfa")
+    assert run_nightly(cluster, "part.dfa", digests[0], "out.dfa") == 2
+    [job] = cluster.run_json("jobs")
+    assert job["name"].endswith(digests[0]) and "are missing" in job["reason"]
+
+
+def test_run_that_resumes_after_midnight_stays_the_earlier_one(start_cluster, digests):
+    cluster = start_cluster(1)
+    published = write_text(Path("out.dfa.state/published"), "1000\n")  # Prevents the first download.
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa", TZ="AAA+12") == 1
+    published.unlink()
+    for label, exit_code in [(1, 0), (0, 1)]:
+        assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", TZ="BBB-12") == exit_code
+
+
+def test_next_day_does_not_select_a_job_that_refused_the_input(start_cluster, digests):
+    cluster = start_cluster(1)
+    for name, zone, exit_code in [("a", "AAA+12", 0), ("b", "AAA+12", 2), ("b", "BBB-12", 0)]:
+        path = write_text(Path("input.att"), f"0 1 {name}\n1\n")
+        assert run_nightly(cluster, path, cluster.run_json("info", path)["digest"], "out.att",
+                           TZ=zone) == exit_code
+
+
+def test_clean_up_keeps_unfinished_jobs_and_those_of_live_runs(start_cluster, digests):
+    cluster = start_cluster(1)
+    uploading, alive, ended, own = (f"nightly-2020-01-{suffix}" for suffix in ["01", "02", "03-z", "03-a"])
+    cluster.run("upload", uploading, "0.dfa")
+    cluster.run("submit", ended, "0.dfa", "--wait")
+    arguments = ["1.dfa", digests[1], "out.dfa", own]
+    with start_nightly(cluster, "--uploaded", digests[0], "other.dfa", alive) as paused_run:
+        wait_for_first_run("other.dfa")
+        paused_run.send_signal(signal.SIGSTOP)
+        cluster.run("submit", alive, "0.dfa", "--wait")
+        assert run_nightly(cluster, *arguments, NIGHTLY_KEPT_JOB_COUNT="1") == 0
+        assert list_job_names(cluster) == [uploading, alive, own, ended]
+        paused_run.send_signal(signal.SIGCONT)
+        assert paused_run.wait(TIMEOUT_SECONDS) == 0
+    limits = {"NIGHTLY_KEPT_JOB_COUNT": "1", "NIGHTLY_KEPT_SECONDS": "0"}
+    assert run_nightly(cluster, *arguments, **limits) == 0
+    assert list_job_names(cluster) == [uploading, own]
+    cluster.run("submit", uploading, "0.dfa", "--wait")  # It ends after the job of the run.
+    assert run_nightly(cluster, *arguments, **limits) == 0
+    assert list_job_names(cluster) == [uploading, own]
+
+
+def is_job_of_paused_run_kept(cluster, directory, clean_up_prefix=()):
+    path, config_path = write_table(directory / "input.dfa", [(0, 0)]), directory / "copy.toml"
+    digest, name = cluster.run_json("info", path)["digest"], "nightly-2020-01-01"
+    cluster.write_client_config(config_path, cluster.get_address())
+    with start_nightly(cluster, "--uploaded", digest, directory / "paused.dfa", name,
+                       DFAMIN_CONFIG=str(config_path)) as paused_run:
+        wait_for_first_run(directory / "paused.dfa")
+        paused_run.send_signal(signal.SIGSTOP)
+        cluster.run("submit", name, path, "--wait")
+        assert run_nightly(cluster, path, digest, directory / "out.dfa", prefix=clean_up_prefix,
+                           NIGHTLY_KEPT_JOB_COUNT="1") == 0
+        return name in list_job_names(cluster)
+
+
+def test_clean_up_sees_a_run_with_another_copy_of_the_configuration(start_cluster, tmp_path):
+    assert is_job_of_paused_run_kept(start_cluster(1), tmp_path)
+
+
+def test_clean_up_keeps_the_job_of_a_run_on_another_machine(start_cluster, tmp_path):
+    other_machine = ("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc")
+    assert is_job_of_paused_run_kept(start_cluster(1), tmp_path, other_machine)
+
+
+def test_clean_up_keeps_the_job_of_a_run_that_has_just_failed(start_cluster, digests):
+    cluster = start_cluster(1)
+    name = "nightly-2020-01-01"
+    Path("out.dfa.json").mkdir()  # Fails the download.
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa", name) == 2
+    assert run_nightly(cluster, "1.dfa", digests[1], "other.dfa", NIGHTLY_KEPT_JOB_COUNT="1") == 0
+    assert name in list_job_names(cluster)
+
+
+def test_delete_spares_a_job_with_another_id(cluster, job_name, digests):
+    job_id = cluster.run_json("submit", job_name, "0.dfa")["job_id"]
+    assert not cluster.run_json("delete", job_name, "--job-id", job_id // 2)["existed"]
+    assert cluster.run_json("delete", job_name, "--job-id", job_id)["existed"]
+
+
+def test_standard_output_is_refused_before_the_upload(cluster, job_name, digests):
+    assert run_nightly(cluster, "0.dfa", digests[0], "-", job_name) == 2
+    assert job_name not in list_job_names(cluster)
+
+
+@pytest.mark.parametrize("failing_word",
+                         ["init", "bootstrap", "min-nodes", "create", "dfamin upload", "uploaded", None])
+def test_one_night_recipe_stops_at_its_first_failure(tmp_path, failing_word):
+    page = (PROJECT_DIRECTORY / "docs/reference/operations.md").read_text()
+    section = page.split("### A cluster for one night")[1]
+    mock = ('#!/bin/sh\necho "$*" >> calls\n[ "$2" != init ] || echo host /cluster/node-0\n'
+            f'case "$*" in *"{failing_word}"*) exit 1;; esac\n')
+    for name in ["dfamin", "ssh", "nightly.sh"]:
+        write_text(tmp_path / name, mock).chmod(0o755)
+    environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "HOME": "/home", "digest": "0"}
+    exit_code = subprocess.call(["sh", "-c", re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]],
+                                cwd=tmp_path, env=environment, timeout=TIMEOUT_SECONDS)
+    assert (exit_code == 0) == ("rm -rf" in (tmp_path / "calls").read_text()) == (failing_word is None)

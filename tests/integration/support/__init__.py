@@ -1,0 +1,1 @@
+"""What the integration tests and the fault harness share."""

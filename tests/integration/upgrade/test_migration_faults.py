@@ -1,0 +1,305 @@
+"""Faults around the upgrade from 0.4.0 and earlier, when only etcd has the job records."""
+
+import base64
+import os
+import re
+import shutil
+import signal
+import time
+
+import pytest
+from support.cluster_steps import replace_directory
+from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
+from support.etcd_faults import flip_last_bit, occupy_etcd_port
+from support.job_steps import assert_downloads
+from support.local_cluster import BINARY, run_program, wait_until
+from support.machine_cluster import MachineCluster
+
+OLD_BINARY = find_release_binary("0.4.0")
+pytestmark = pytest.mark.skipif(not OLD_BINARY, reason=MISSING_BINARY_MESSAGE)
+
+
+def start_old_release(cluster, binary=OLD_BINARY):
+    shutil.rmtree(cluster.directory)
+    run_program(binary, "cluster", "init", "--hosts", cluster.root / "hosts.txt", "--directory",
+                cluster.directory, *cluster.options)
+    cluster.node_binary = binary
+    cluster.start_all()
+
+
+def complete_old_job(cluster, name, input_file, binary=OLD_BINARY):
+    run_program(binary, "submit", name, input_file, "--wait", env=cluster.environment)
+
+
+def assert_has_job(cluster, name):
+    assert_downloads(cluster, name, cluster.run_json("status", name)["digest"])
+
+
+def test_migrated_node_from_before_the_growth_erases_no_later_voter(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        start_old_release(cluster)
+        cluster.stop_processes([0], signal.SIGTERM)
+        shutil.copytree(cluster.get_machine(0), tmp_path / "image", ignore=shutil.ignore_patterns("formed-*"))
+        cluster.start_all()
+        cluster.grow_to(3)
+        complete_old_job(cluster, "job", small_input)
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        replace_directory(tmp_path / "image", cluster.get_machine(0))
+        cluster.node_binary = BINARY
+        cluster.start_processes([0])
+        wait_until(lambda: cluster.get_job_code("job", 0) == 404)
+        cluster.start_processes([1, 2])
+        wait_until(lambda: cluster.get_job_code("job", 1) == 200)
+        cluster.start_all()
+        assert_has_job(cluster, "job")
+
+
+def abandon_recovery(cluster, input_file):
+    """Nodes 1 and 2 complete a job without the recovered node 0. Then all are stopped and upgraded."""
+    start_old_release(cluster)
+    cluster.stop_processes(range(3), signal.SIGTERM)
+    run_program(OLD_BINARY, "cluster", "recover", "--config", cluster.get_machine(0) / "node.toml",
+                "--accept-data-loss")
+    cluster.start_processes([0])
+    wait_until(lambda: cluster.read_saved_revision(0) > 1 << 35)
+    cluster.stop_processes([0], signal.SIGTERM)
+    cluster.start_processes([1, 2])
+    complete_old_job(cluster, "job", input_file)
+    cluster.stop_processes([1, 2], signal.SIGTERM)
+    cluster.node_binary = BINARY
+
+
+def test_survivor_of_an_abandoned_recovery_does_not_replace_the_upgraded_cluster(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        abandon_recovery(cluster, small_input)
+        cluster.start_processes([1, 2])
+        assert_has_job(cluster, "job")
+        cluster.start_processes([0])
+        wait_until(lambda: "registered at revision" in cluster.read_log(0).rpartition("node_started")[2])
+        time.sleep(6)  # Three intervals of the voter discovery.
+        assert max(cluster.read_saved_revision(node_id) for node_id in (1, 2)) < 1 << 35
+        cluster.run_operator("recover")
+        cluster.start_all()
+        assert_has_job(cluster, "job")
+
+
+@pytest.mark.parametrize("kept_side", ["majority", "survivor"])
+def test_operator_chooses_between_an_abandoned_recovery_and_the_other_nodes(tmp_path, small_input, kept_side):
+    with MachineCluster(tmp_path, 3) as cluster:
+        abandon_recovery(cluster, small_input)
+        cluster.start_processes([0])
+        wait_until(lambda: "registered at revision" in cluster.read_log(0).rpartition("node_started")[2])
+        cluster.start_processes([1, 2])
+        cluster.wait_for_problem("side to discard")
+        time.sleep(6)  # Three intervals of the voter discovery.
+        assert {cluster.get_job_code("job", node_id) for node_id in range(3)} <= {200, 503}
+        discarded_nodes = [0] if kept_side == "majority" else [1, 2]
+        cluster.stop_processes(discarded_nodes)
+        for node_id in discarded_nodes:
+            shutil.rmtree(cluster.get_machine(node_id) / "data/etcd")
+            (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
+        if kept_side == "majority":
+            wait_until(lambda: cluster.get_job_code("job", 1) == 200)
+            cluster.start_all()
+            assert_has_job(cluster, "job")
+        else:
+            cluster.start_processes(discarded_nodes)
+            cluster.run_operator("wait", "--min-nodes", 3)
+            assert cluster.run_json("jobs") == []
+
+
+def test_voter_that_is_restored_during_a_rolling_upgrade_loses_no_job(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_old_release(cluster)
+        complete_old_job(cluster, "deleted", small_input)
+        cluster.stop_processes([0], signal.SIGTERM)
+        replace_directory(cluster.get_machine(0) / "data", tmp_path / "backup")
+        cluster.start_all()
+        cluster.stop_processes([2], signal.SIGTERM)
+        run_program(OLD_BINARY, "delete", "deleted", env=cluster.environment)
+        complete_old_job(cluster, "job", small_input)
+        cluster.stop_processes([0, 1], signal.SIGTERM)
+        replace_directory(tmp_path / "backup", cluster.get_machine(0) / "data")
+        cluster.node_binary = BINARY
+        cluster.start_processes([0, 2])
+        cluster.wait_for_problem("Restored voters")
+        assert "with that release" in cluster.run_operator("recover", exit_code=1).stderr
+        assert {cluster.get_job_code("job", node_id) for node_id in (0, 2)} == {503}
+        cluster.start_processes([1])
+        assert [job["name"] for job in cluster.run_json("jobs")] == ["job"]
+        assert_has_job(cluster, "job")
+
+
+def test_node_on_standby_can_return_to_the_old_release(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_old_release(cluster)
+        complete_old_job(cluster, "job", small_input)
+        cluster.stop_processes([0], signal.SIGTERM)
+        shutil.rmtree(cluster.get_machine(0) / "data/cluster")  # The new release then writes the state file.
+        cluster.node_binary = BINARY
+        cluster.start_processes([0])
+        wait_until(lambda: cluster.read_saved_revision(0))
+        cluster.stop_processes([0], signal.SIGTERM)
+        cluster.node_binary = OLD_BINARY
+        cluster.start_all()
+        assert cluster.get_job_code("job", 0) == 200
+
+
+def test_backup_of_the_old_release_is_restored_after_a_rebuild(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_old_release(cluster)
+        complete_old_job(cluster, "job", small_input)
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        for node_id in range(3):
+            replace_directory(cluster.get_machine(node_id) / "data", tmp_path / f"backup-{node_id}")
+        cluster.node_binary = BINARY
+        cluster.start_all()
+        cluster.run_operator("recover")
+        cluster.run("delete", "job")
+        cluster.start_all()
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        for node_id in range(3):
+            replace_directory(tmp_path / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
+        cluster.start_all()
+        assert_has_job(cluster, "job")
+
+
+def cut_log_after(machine, text):
+    """Removes the records of the Raft log that follow the one with `text`, as if etcd had been killed before
+    its next write. The commit index that includes an entry is always in a later record."""
+    path, = (machine / "data/etcd/member/wal").glob("*.wal")
+    content = path.read_bytes()
+    end = 0
+    while end <= content.index(text):
+        length_word = int.from_bytes(content[end:end + 8], "little")
+        end += 8 + length_word % (1 << 56) + (length_word >> 56) % 8
+    os.truncate(path, end)
+
+
+def recover_from_killed_voter(cluster, binary, input_file):
+    """Release 0.3.0 completes "first", and recovers from node 0, whose database has applied a write beyond
+    the commit index in its log. So the databases of later members diverge."""
+    start_old_release(cluster, binary)
+    complete_old_job(cluster, "first", input_file, binary)
+    run_program(binary, "upload", "uploaded", input_file, env=cluster.environment)
+    assert cluster.call_etcd(0, "kv/put", {"key": base64.b64encode(b"last-write").decode()})
+    wait_until(lambda: b"last-write" in (cluster.get_machine(0) / "data/etcd/member/snap/db").read_bytes())
+    cluster.stop_processes(range(3))
+    cut_log_after(cluster.get_machine(0), b"last-write")
+    run_program(binary, "cluster", "recover", "--config", cluster.get_machine(0) / "node.toml",
+                "--accept-data-loss")
+    for node_id in (1, 2):
+        shutil.rmtree(cluster.get_machine(node_id) / "data/etcd")
+        (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
+
+
+def add_diverged_voters(cluster):
+    """A node of 0.3.0 that happens to call a diverged member stays stuck until it is restarted."""
+    def has_three_voters():
+        members = (cluster.call_etcd(0, "cluster/member/list", {}) or {}).get("members", [])
+        return sum(not member.get("isLearner") for member in members) == 3
+
+    def restart_and_wait():
+        cluster.stop_processes([1, 2], signal.SIGTERM)
+        for node_id in (1, 2):
+            (cluster.get_machine(node_id) / "data/cluster/state.json").unlink(missing_ok=True)
+        cluster.start_processes([1, 2])
+        deadline = time.monotonic() + 20
+        wait_until(lambda: has_three_voters() or time.monotonic() > deadline)
+        return has_three_voters()
+
+    wait_until(restart_and_wait)
+
+
+def get_revision(cluster, node_id):
+    reply = wait_until(lambda: cluster.call_etcd(node_id, "kv/range", {"key": "AA=="}))
+    return int(reply["header"]["revision"])
+
+
+@pytest.mark.parametrize("survivor_start", ["together", "late_after_reboot"])
+def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_path, dfamin, survivor_start):
+    binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
+    # The other databases get only the creation of these jobs, so their IDs there include that of the first.
+    names = ["first", "uploaded", *(f"job-{index}" for index in range(16))]
+    inputs = {name: tmp_path / f"{name}.dfa" for name in names}
+    for index, name in enumerate(names):
+        dfamin.run("generate", "counter", "--states", 100 + max(index, 1), "-o", inputs[name])
+    with MachineCluster(tmp_path, 3) as cluster:
+        recover_from_killed_voter(cluster, binary, inputs["first"])
+        with occupy_etcd_port(cluster, 1), occupy_etcd_port(cluster, 2):  # Their members cannot start yet.
+            cluster.start_processes(range(3))
+            for name in names[1:]:
+                complete_old_job(cluster, name, inputs[name], binary)
+        add_diverged_voters(cluster)
+        assert get_revision(cluster, 0) > get_revision(cluster, 1) + len(names)
+        cluster.stop_processes(range(3), signal.SIGTERM)
+
+        cluster.node_binary = BINARY
+        if survivor_start == "late_after_reboot":
+            cluster.simulate_reboot(0)
+            cluster.start_processes([1, 2])
+            wait_until(lambda: cluster.get_job_code("first", 1) == 200)
+        cluster.start_processes({0, 1, 2} - set(cluster.processes))
+        wait_until(lambda: "event=rebuild_finished" in cluster.read_log(0))
+        cluster.start_all()
+        assert sorted(job["name"] for job in cluster.run_json("jobs")) == sorted(names)
+        for name in names:
+            cluster.run("wait", name)  # The other databases have the seal of "uploaded", so it runs again.
+            expected = dfamin.run_json("minimize", inputs[name], "-o", tmp_path / "expected.dfa")
+            assert_downloads(cluster, name, expected["digest"])
+        wait_until(lambda: not list(tmp_path.glob("machine-*/data/etcd-discarded.db")))
+
+
+def rejoin_lagging_voter(cluster, input_file, edit_database=lambda content: content):
+    """Node 2 misses the deletion of a job by the old release, and discards its database after the upgrade."""
+    start_old_release(cluster)
+    run_program(OLD_BINARY, "upload", "upload", input_file, env=cluster.environment)
+    for name in ("kept", "deleted"):
+        complete_old_job(cluster, name, input_file)
+    cluster.stop_processes([2], signal.SIGTERM)
+    run_program(OLD_BINARY, "delete", "deleted", env=cluster.environment)
+    complete_old_job(cluster, "job", input_file)
+    cluster.stop_processes([0, 1], signal.SIGTERM)
+    database = cluster.get_machine(2) / "data/etcd/member/snap/db"
+    database.write_bytes(edit_database(database.read_bytes()))
+    cluster.node_binary = BINARY
+    cluster.simulate_reboot(2)
+    cluster.start_processes([0, 1])
+    wait_until(lambda: cluster.get_job_code("job", 0) == 200)
+    cluster.start_processes([2])
+    wait_until(lambda: "joining etcd as a learner" in cluster.read_log(2))
+
+
+def test_job_that_an_earlier_release_deleted_does_not_return_from_a_lagging_database(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        rejoin_lagging_voter(cluster, small_input)
+        wait_until(lambda: not (cluster.get_machine(2) / "data/etcd-discarded.db").exists())
+        assert {job["name"] for job in cluster.run_json("jobs")} == {"upload", "kept", "job"}
+        assert "event=rebuild_started" not in cluster.read_log(2)
+
+
+@pytest.mark.parametrize("damage", [
+    lambda content: content.replace(b"job/kept", b"jOb/kept"),
+    lambda content: re.sub(rb"mirrored/job/upload\x10.", flip_last_bit, content, flags=re.S),
+], ids=["key", "job_id"])
+def test_deleted_job_does_not_return_from_a_damaged_lagging_database(tmp_path, small_input, damage):
+    """Without the head of "kept", or with another ID of "upload", it looks as if it had diverged."""
+    with MachineCluster(tmp_path, 3) as cluster:
+        rejoin_lagging_voter(cluster, small_input, damage)
+        wait_until(lambda: re.search("event=(jobs_not_rescued|job_rescued)", cluster.read_log(2)))
+        assert "event=job_rescued" not in cluster.read_log(2)
+        assert {job["name"] for job in cluster.run_json("jobs")} == {"upload", "kept", "job"}
+        assert "has the jobs deleted" in cluster.wait_for_problem("etcd-discarded.db on node 2")
+        (cluster.get_machine(2) / "data/etcd-discarded.db").unlink()
+        wait_until(lambda: "etcd-discarded.db" not in str(cluster.get_status()["problems"]))
+
+
+def test_unreadable_discarded_database_does_not_block_a_rebuild(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        cluster.run_json("submit", "job", small_input, "--wait")
+        (cluster.get_machine(0) / "data/etcd-discarded.db").mkdir()  # Each read fails, as on a bad sector.
+        cluster.run_operator("recover")
+        assert "event=rebuild_finished" in cluster.read_log(0)
+        cluster.start_all()
+        assert_has_job(cluster, "job")
