@@ -46,7 +46,7 @@ class GroupLock {
   std::optional<File> file_;
 };
 
-/// A companion or a derived file. Each content has a hidden name beside `path`, or an empty one if absent.
+/// A sidecar or a derived file. Each content has a hidden name beside `path`, or an empty one if absent.
 struct Replacement {
   fs::path path;
   fs::path new_content;
@@ -105,13 +105,12 @@ class GroupCommit {
     }
   }
 
-  void prepare_companion(const CompanionFile& companion, const struct stat& old_main,
-                         const struct stat& new_main) {
-    if (!companion.file && !has_directory_entry(companion.path)) return;
-    Replacement& replacement = add_replacement(companion.path, companion.file.get());
-    if (companion.file) {  // Under this name it outlasts its AtomicFile, in case the placeholder remains.
-      const fs::path staged_path = std::exchange(
-          replacement.new_content, make_temporary_path(companion.path.parent_path() / ".dfamin"));
+  void prepare_sidecar(const SidecarFile& sidecar, const struct stat& old_main, const struct stat& new_main) {
+    if (!sidecar.file && !has_directory_entry(sidecar.path)) return;
+    Replacement& replacement = add_replacement(sidecar.path, sidecar.file.get());
+    if (sidecar.file) {  // Under this name it outlasts its AtomicFile, in case the placeholder remains.
+      const fs::path staged_path =
+          std::exchange(replacement.new_content, make_temporary_path(sidecar.path.parent_path() / ".dfamin"));
       install_content(staged_path, replacement.new_content);
     }
     if (!replacement.old_content.empty()) {
@@ -123,7 +122,7 @@ class GroupCommit {
     }
     const std::string message = format_placeholder(replacement, old_main, new_main);
     replacement.placeholder =
-        std::make_unique<AtomicFile>(companion.path, kDefaultFileMode, LinkPolicy::kReplace);
+        std::make_unique<AtomicFile>(sidecar.path, kDefaultFileMode, LinkPolicy::kReplace);
     replacement.placeholder->append_bytes(view_as_bytes(message));
     replacement.placeholder_content = replacement.placeholder->stage_file();
   }
@@ -211,11 +210,10 @@ void commit_file_group(FileGroup group) {
     new_main = read_status(main_content);
     lock.emplace(group.lock_key);
     old_main = read_status(group.main_file->get_path());
-    if (group.add_companions) group.add_companions(group);
+    if (group.add_sidecars) group.add_sidecars(group);
   }
   GroupCommit commit;
-  for (const CompanionFile& companion : group.companions)
-    commit.prepare_companion(companion, old_main, new_main);
+  for (const SidecarFile& sidecar : group.sidecars) commit.prepare_sidecar(sidecar, old_main, new_main);
   for (AtomicFile* file : derived_files) commit.prepare_derived_file(*file);
   commit.replace_files(*group.main_file, main_content);
   if (is_streamed(report)) report->commit_file();
@@ -229,11 +227,11 @@ bool is_placeholder(const fs::path& path) {
 }
 
 void repair_file_group(const fs::path& main_path, const fs::path& lock_key,
-                       std::span<const std::string> companion_paths) {
-  if (std::ranges::none_of(companion_paths, is_placeholder)) return;
+                       std::span<const std::string> sidecar_paths) {
+  if (std::ranges::none_of(sidecar_paths, is_placeholder)) return;
   const GroupLock lock(lock_key);
   const std::string prefix = format_identity(read_status(main_path)) + ' ';
-  for (const std::string& path : companion_paths) {
+  for (const std::string& path : sidecar_paths) {
     if (!is_placeholder(path)) continue;
     const fs::path directory = fs::path(path).parent_path();
     std::ifstream placeholder(path);

@@ -5,8 +5,8 @@
 #include "cli/local_commands.h"
 #include "cli/table_options.h"
 #include "interchange/automaton_writer.h"
-#include "interchange/companion_tables.h"
 #include "interchange/output_path.h"
+#include "interchange/sidecar_tables.h"
 #include "rows/dispatch.h"
 
 namespace dfamin {
@@ -18,7 +18,7 @@ struct ConvertOptions : InputOptions {
 };
 
 void run_convert(const ConvertOptions& options) {
-  repair_companions(options.paths.output);  // It may be the input.
+  repair_sidecars(options.paths.output);  // It may be the input.
   const Input input = open_automaton(options.inputs, options.text, options.thread_count);
   const Shape shape = input.parts[0].shape;
   TextOptions text = make_output_options(input, options.text);

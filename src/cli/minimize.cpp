@@ -16,7 +16,7 @@
 #include "cli/table_options.h"
 #include "engine/local_engine.h"
 #include "interchange/att.h"
-#include "interchange/companion_tables.h"
+#include "interchange/sidecar_tables.h"
 #include "rows/dispatch.h"
 #include "rows/stored_automaton.h"
 
@@ -92,7 +92,7 @@ void require_engine_memory(const Part& part) {
 
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
-  repair_companions(options.paths.output);  // It may be the input.
+  repair_sidecars(options.paths.output);  // It may be the input.
   Input input = open_automaton(options.inputs, options.text, options.thread_count);
   require_engine_memory(input.parts[0]);
   TextOptions text = make_output_options(input, options.text);

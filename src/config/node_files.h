@@ -22,10 +22,10 @@ struct NodeFiles {
         member_generation(etcd_directory / "generation.json"),
         import_directory(config.data_directory / "etcd-import"),
         discarded_database(config.data_directory / "etcd-discarded.db"),
-        store_seal(config.data_directory / "cluster/records-seal"),
-        store_seal_identity(config.runtime_directory / "records-seal.json"),
-        seal(etcd_directory / "seal"),
-        seal_identity(config.runtime_directory / "seal.json"),
+        store_marker(config.data_directory / "cluster/records-seal"),
+        store_marker_identity(config.runtime_directory / "records-seal.json"),
+        marker(etcd_directory / "seal"),
+        marker_identity(config.runtime_directory / "seal.json"),
         lock(config.runtime_directory / "lock"),
         runtime_formation_record(config.runtime_directory / ("formed-" + config.cluster_name + ".json")),
         config_formation_record(config.file.parent_path() / runtime_formation_record.filename()),
@@ -43,10 +43,10 @@ struct NodeFiles {
   std::filesystem::path member_generation;         ///< The Generation of the member, if that was rebuilt.
   std::filesystem::path import_directory;          ///< Becomes `etcd_directory` when a rebuild has filled it.
   std::filesystem::path discarded_database;        ///< See DiscardedDatabase.
-  std::filesystem::path store_seal;                ///< See sealed_record_log.h.
-  std::filesystem::path store_seal_identity;       ///< See sealed_record_log.h.
-  std::filesystem::path seal;                      ///< See disk_seal.h.
-  std::filesystem::path seal_identity;             ///< See disk_seal.h.
+  std::filesystem::path store_marker;              ///< See marked_record_log.h.
+  std::filesystem::path store_marker_identity;     ///< See marked_record_log.h.
+  std::filesystem::path marker;                    ///< See identity_marker.h.
+  std::filesystem::path marker_identity;           ///< See identity_marker.h.
   std::filesystem::path lock;                      ///< Held by the node's process.
   std::filesystem::path runtime_formation_record;  ///< See formation_record.h.
   std::filesystem::path config_formation_record;   ///< See formation_record.h.

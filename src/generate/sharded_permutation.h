@@ -11,7 +11,7 @@ namespace dfamin {
 
 /// Models a compiler whose workers own the states by hash. Each worker has one range of numbers, and gives
 /// them to its states in their original order. Has the interface of Permutation, and takes constant memory:
-/// each *window* of consecutive states is dealt evenly to the workers, by one of a few random tables.
+/// each *window* of consecutive states is assigned evenly to the workers, by one of a few random tables.
 class ShardedPermutation {
  public:
   static constexpr StateId kWorkerCount = 400;

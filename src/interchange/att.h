@@ -25,10 +25,10 @@ class UnknownSymbolError : public InvalidInputError {
 };
 
 /// Reads the file twice, and keeps only the table in memory. Throws InvalidInputError. If `options` has no
-/// table, `companion_table` says which symbols are epsilon. It also numbers them, provided that it has
+/// table, `sidecar_table` says which symbols are epsilon. It also numbers them, provided that it has
 /// exactly those of the file.
 AttAcceptor read_att(const std::string& path, const TextOptions& options,
-                     const TextOptions& companion_table = {});
+                     const TextOptions& sidecar_table = {});
 
 /// Writes the transitions that do not lead to the dead state, and returns the names for the symbol table. The
 /// start state comes first. Unless the dialect starts_on_first_line, it exchanges its number with state 0.

@@ -41,14 +41,14 @@ class AttReader {
   AttReader(const std::string& path, const TextOptions& options)
       : path_(path), file_(path), options_(options), symbol_names_(options.symbol_names) {}
 
-  AttAcceptor read_acceptor(const TextOptions& companion_table) {
+  AttAcceptor read_acceptor(const TextOptions& sidecar_table) {
     scan_file();
-    const TextOptions& table = has_table() ? options_ : companion_table;
+    const TextOptions& table = has_table() ? options_ : sidecar_table;
     for (const std::string& name : table.symbol_names) numbered_names_.insert(decode_name(name));
     for (const Token& token : tokens_) reject_epsilon(token, table);
     if (!has_table()) {
-      reject_aliases(companion_table);
-      adopt_names(companion_table.symbol_names, companion_table.has_unnamed_gaps);
+      reject_aliases(sidecar_table);
+      adopt_names(sidecar_table.symbol_names, sidecar_table.has_unnamed_gaps);
     }
     if (!starts_on_first_line(options_.dialect)) replace_reserved_names();
     start_state_ = select_start_state();
@@ -156,17 +156,16 @@ class AttReader {
   }
 
   /// Two names with one number are one symbol for OpenFst, and two for a reader without the table.
-  void reject_aliases(const TextOptions& companion_table) const {
+  void reject_aliases(const TextOptions& sidecar_table) const {
     std::map<std::string, std::string> spellings;
     for (const Token& token : tokens_) {
-      const std::string name = find_primary_name(token, companion_table).value_or(decode_name(token.text));
+      const std::string name = find_primary_name(token, sidecar_table).value_or(decode_name(token.text));
       const std::string& spelling = spellings.try_emplace(name, token.text).first->second;
       if (decode_name(spelling) == decode_name(token.text)) continue;
-      reject_line(
-          path_, token.line_number,
-          fmt::format("symbols {0} and {1} have the same number in {2}; if they are one symbol, add "
-                      "--symbol-table {2}, and otherwise correct that table",
-                      quote_text(spelling), quote_text(token.text), companion_table.lossy_table_path));
+      reject_line(path_, token.line_number,
+                  fmt::format("symbols {0} and {1} have the same number in {2}; if they are one symbol, add "
+                              "--symbol-table {2}, and otherwise correct that table",
+                              quote_text(spelling), quote_text(token.text), sidecar_table.lossy_table_path));
     }
   }
 
@@ -447,9 +446,8 @@ class AttReader {
 
 }  // namespace
 
-AttAcceptor read_att(const std::string& path, const TextOptions& options,
-                     const TextOptions& companion_table) {
-  return AttReader(path, options).read_acceptor(companion_table);
+AttAcceptor read_att(const std::string& path, const TextOptions& options, const TextOptions& sidecar_table) {
+  return AttReader(path, options).read_acceptor(sidecar_table);
 }
 
 }  // namespace dfamin

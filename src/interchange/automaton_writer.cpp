@@ -5,12 +5,12 @@
 #include "automaton/table_memory.h"
 #include "base/symbolic_links.h"
 #include "interchange/att.h"
-#include "interchange/companion_tables.h"
 #include "interchange/csv.h"
 #include "interchange/dot_writer.h"
 #include "interchange/output_path.h"
-#include "interchange/sibling_record.h"
+#include "interchange/sidecar_tables.h"
 #include "interchange/symbol_table.h"
+#include "interchange/variant_record.h"
 #include "rows/dispatch.h"
 #include "rows/row_codec.h"
 #include "rows/row_digest.h"
@@ -89,11 +89,11 @@ std::uint64_t AutomatonWriter::commit_file(std::optional<std::uint64_t> expected
                   .lock_key = get_plain_path(resolved_paths_.back())};
   const SymbolNames names = part_writer_ ? options_.symbol_names : write_text(group);
   if (format_ != TextFormat::kDot) {
-    group.add_companions = [&](FileGroup& locked_group) {
+    group.add_sidecars = [&](FileGroup& locked_group) {
       prepare_symbol_tables(locked_group, resolved_paths_, names, options_);
     };
   }
-  repair_companions(path_);
+  repair_sidecars(path_);
   commit_file_group(std::move(group));
   return digest;
 }
@@ -132,8 +132,8 @@ SymbolNames AutomatonWriter::write_text(FileGroup& group) const {
     write_csv(writer, labels, format_ == TextFormat::kCsv ? ',' : '\t', collected_.rows, range_.first_state,
               collected_.shape.start_state);
     for (const std::filesystem::path& path : resolved_paths_)
-      group.companions.push_back({get_label_path(path)});
-    group.companions.back().file = labels.take_file();
+      group.sidecars.push_back({get_label_path(path)});
+    group.sidecars.back().file = labels.take_file();
   }
   group.main_file = writer.take_file();
   return names;

@@ -2,11 +2,11 @@
 
 #include "automaton/table_memory.h"
 #include "base/symbolic_links.h"
-#include "interchange/companion_search.h"
 #include "interchange/content_hash.h"
 #include "interchange/csv.h"
 #include "interchange/csv_parser.h"
 #include "interchange/partition_directories.h"
+#include "interchange/sidecar_search.h"
 #include "interchange/start_state.h"
 
 namespace dfamin {
@@ -134,7 +134,7 @@ std::vector<std::string> find_label_files(std::span<const std::string> paths) {
     };
     if (std::ranges::none_of(follow_links(path), has_label_file)) continue;
     const std::size_t index = label_paths.size();
-    for (const std::string& label_path : find_companions(path, CompanionKind::kLabelFile)) {
+    for (const std::string& label_path : find_sidecars(path, SidecarKind::kLabelFile)) {
       if (!is_label_file(label_path))
         throw InvalidInputError(
             fmt::format("{}: labels are missing, expected the header state,label", label_path));

@@ -6,10 +6,10 @@
 #include "base/file.h"
 #include "base/machine.h"
 #include "base/symbolic_links.h"
-#include "interchange/att_companion.h"
-#include "interchange/companion_search.h"
+#include "interchange/att_sidecar.h"
 #include "interchange/csv.h"
 #include "interchange/input_files.h"
+#include "interchange/sidecar_search.h"
 #include "interchange/start_state.h"
 #include "interchange/symbol_table.h"
 
@@ -18,7 +18,7 @@ namespace {
 
 void warn_of_unused_tables(const std::string& path) {
   for (const std::string& table_path :
-       list_candidate_paths(follow_links(path).back(), CompanionKind::kSymbolTable)) {
+       list_candidate_paths(follow_links(path).back(), SidecarKind::kSymbolTable)) {
     if (!has_directory_entry(table_path)) continue;
     spdlog::warn(
         "{0}: {1} is not used, because it belongs to another file; for its names, add --symbol-table {1}",
@@ -27,10 +27,10 @@ void warn_of_unused_tables(const std::string& path) {
 }
 
 /// Takes the names of `input` from the symbol tables that were written beside its files.
-void read_companion_names(Input& input, AttDialect dialect) {
+void read_sidecar_names(Input& input, AttDialect dialect) {
   std::string first_table_path;
   for (const std::string& path : input.files) {
-    const std::vector<std::string> table_paths = find_companions(path, CompanionKind::kSymbolTable);
+    const std::vector<std::string> table_paths = find_sidecars(path, SidecarKind::kSymbolTable);
     if (table_paths.empty() && path != kStandardStreamPath) warn_of_unused_tables(path);
     for (const std::string& table_path : table_paths) {
       TextOptions table = read_symbol_table(table_path, dialect);
@@ -83,7 +83,7 @@ Input open_files(std::span<const std::string> paths, const TextOptions& options,
   Input input{
       .symbol_names = options.symbol_names, .files = files, .protected_files = options.protected_files};
   if (format == InputFormat::kAtt) {
-    AttAcceptor acceptor = read_att_with_companion(files[0], options);
+    AttAcceptor acceptor = read_att_with_sidecar(files[0], options);
     std::ranges::move(list_protected_tables(files[0], acceptor.symbol_names, options.dialect),
                       std::back_inserter(input.protected_files));
     input.parts = {make_memory_part(files[0], std::move(acceptor.automaton))};
@@ -104,7 +104,7 @@ Input open_files(std::span<const std::string> paths, const TextOptions& options,
       throw InvalidInputError(fmt::format("{}: the list of input files changed while it was read", paths[0]));
   }
   if (!input.is_att()) {
-    if (input.symbol_names.empty()) read_companion_names(input, options.dialect);
+    if (input.symbol_names.empty()) read_sidecar_names(input, options.dialect);
     validate_name_count(input.symbol_names, {.symbol_count = input.get_symbol_count()});
   }
   // Files that were read one after the other belong together only if all still exist.

@@ -9,9 +9,9 @@
 #include "automaton/file_extension.h"
 #include "automaton/part.h"
 #include "automaton/part_stream.h"
-#include "interchange/companion_search.h"
 #include "interchange/csv_parser.h"
 #include "interchange/job_symbol_table.h"
+#include "interchange/sidecar_search.h"
 #include "interchange/text_format.h"
 #include "shardfile/shard_file.h"
 
@@ -111,7 +111,7 @@ void erase_symbol_tables(std::vector<std::string>& paths) {
   for (const std::string& path : paths) {
     if (path.ends_with(".syms") && is_job_symbol_table(path))
       table_paths.insert({path, get_marker_path(path)});
-    std::ranges::move(list_candidate_paths(path, CompanionKind::kSymbolTable),
+    std::ranges::move(list_candidate_paths(path, SidecarKind::kSymbolTable),
                       std::inserter(table_paths, table_paths.end()));
   }
   std::erase_if(paths, [&](const std::string& path) { return table_paths.contains(path); });

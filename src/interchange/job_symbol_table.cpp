@@ -18,11 +18,11 @@ std::string format_marker(std::string_view table) {
 }
 
 /// Whether a reader would take the job's table for that of a file that is named like the job.
-bool is_companion_path(const std::string& job_name) {
+bool is_sidecar_path(const std::string& job_name) {
   if (find_text_format(job_name) == TextFormat::kAtt) return false;
   return fs::is_regular_file(job_name) ||
-         std::ranges::any_of(std::array{job_name + ".zst", job_name + ".gz"}, [](const std::string& sibling) {
-           return fs::is_regular_file(sibling) && !has_directory_entry(get_symbol_table_path(sibling));
+         std::ranges::any_of(std::array{job_name + ".zst", job_name + ".gz"}, [](const std::string& variant) {
+           return fs::is_regular_file(variant) && !has_directory_entry(get_symbol_table_path(variant));
          });
 }
 
@@ -42,11 +42,11 @@ bool is_job_symbol_table(const std::string& table_path) {
 bool save_job_symbol_table(const std::string& job_name, const SymbolNames& names,
                            const TextOptions& options) {
   const std::string table_path = get_symbol_table_path(job_name);
-  const bool is_read_only = options.is_protected(table_path) || is_companion_path(job_name);
+  const bool is_read_only = options.is_protected(table_path) || is_sidecar_path(job_name);
   if (has_directory_entry(table_path)) {
     if (!names.empty() && has_symbol_names(table_path, names, options.dialect)) return true;
     if (!is_job_symbol_table(table_path)) return false;
-    // If a file still needs the table of an earlier job, it becomes an ordinary companion.
+    // If a file still needs the table of an earlier job, it becomes an ordinary sidecar.
     if (!is_read_only) fs::remove(table_path);
     if (is_read_only || names.empty()) fs::remove(get_marker_path(table_path));
   }

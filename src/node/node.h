@@ -10,10 +10,10 @@
 #include "job/worker/worker.h"
 #include "node/data_auditor.h"
 #include "node/disk_monitor.h"
+#include "node/marked_record_log.h"
 #include "node/node_drainer.h"
 #include "node/peer_connector.h"
 #include "node/rebuild_service.h"
-#include "node/sealed_record_log.h"
 #include "node/segment_collector.h"
 #include "node/storage_binding.h"
 #include "records/record_file.h"
@@ -48,7 +48,7 @@ class Node {
   Transport transport_;
   GroupRegistry groups_;
   RecordFile record_file_{config_.data_directory / "records"};
-  SealedRecordLog record_log_{config_, record_file_};
+  MarkedRecordLog record_log_{config_, record_file_};
   RecordStore record_store_{record_log_, absl::BitGen()() | 1};
   Membership membership_;
   RebuildService rebuild_service_{config_, transport_, membership_, record_store_};

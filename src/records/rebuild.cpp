@@ -170,15 +170,15 @@ Rebuild::Rebuild(const std::set<NodeId>& nodes, RebuildOptions options)
 
 void Rebuild::finish_step(Reports reports) {
   switch (step_) {
-    case Step::kSurvey:
+    case RebuildStep::kSurvey:
       return finish_survey(reports);
-    case Step::kPromise:
+    case RebuildStep::kPromise:
       return finish_promises(std::move(reports));
-    case Step::kClusterRecords:
+    case RebuildStep::kClusterRecords:
       return merge_cluster_records(reports);
-    case Step::kJobs:
+    case RebuildStep::kJobs:
       return merge_jobs(reports);
-    case Step::kConfirm:
+    case RebuildStep::kConfirm:
       return finish_confirmation(std::move(reports));
   }
 }
@@ -189,7 +189,7 @@ void Rebuild::finish_survey(const Reports& reports) {
   std::int64_t counter = options_.min_counter;
   for (const auto& [node, report] : reports) counter = std::max(counter, report.state.promise.counter);
   generation_ = {counter + 1, options_.nonce};
-  begin_step(Step::kPromise, reports, {StoreQuery::kPromise, generation_});
+  begin_step(RebuildStep::kPromise, reports, {StoreQuery::kPromise, generation_});
 }
 
 void Rebuild::finish_promises(Reports reports) {
@@ -204,7 +204,7 @@ void Rebuild::finish_promises(Reports reports) {
   members_ = choose_member_list(reports);
   check_loss_risk(reports);
   promises_ = std::move(reports);
-  begin_step(Step::kClusterRecords, sources, {StoreQuery::kClusterRecords});
+  begin_step(RebuildStep::kClusterRecords, sources, {StoreQuery::kClusterRecords});
 }
 
 void Rebuild::merge_cluster_records(const Reports& reports) {
@@ -217,7 +217,7 @@ void Rebuild::merge_cluster_records(const Reports& reports) {
     records_.merge_placement(placement, changes);
     records_.merge_cluster_record(cluster_record, changes);
   }
-  begin_step(Step::kJobs, reports, {StoreQuery::kJobs});
+  begin_step(RebuildStep::kJobs, reports, {StoreQuery::kJobs});
 }
 
 void Rebuild::merge_jobs(Reports& reports) {
@@ -236,7 +236,7 @@ void Rebuild::merge_jobs(Reports& reports) {
     }
   }
   if (!queries_.empty()) return;
-  begin_step(Step::kConfirm, promises_, {StoreQuery::kConfirm, generation_});
+  begin_step(RebuildStep::kConfirm, promises_, {StoreQuery::kConfirm, generation_});
   for (auto& [node, query] : queries_) query.incarnation = promises_.at(node).incarnation;
 }
 
@@ -268,7 +268,7 @@ void Rebuild::finish_confirmation(Reports reports) {
   result_ = std::move(result);
 }
 
-void Rebuild::begin_step(Step step, const Reports& recipients, const StoreQuery& query) {
+void Rebuild::begin_step(RebuildStep step, const Reports& recipients, const StoreQuery& query) {
   step_ = step;
   queries_.clear();
   for (const auto& [node, report] : recipients) queries_[node] = query;

@@ -62,7 +62,7 @@ class Rebuild {
   const std::optional<RebuiltRecords>& get_result() const { return result_; }
 
  private:
-  enum class Step : std::uint8_t { kSurvey, kPromise, kClusterRecords, kJobs, kConfirm };
+  enum class RebuildStep : std::uint8_t { kSurvey, kPromise, kClusterRecords, kJobs, kConfirm };
   using Reports = std::map<NodeId, StoreReport>;
 
   void finish_survey(const Reports& reports);
@@ -71,14 +71,14 @@ class Rebuild {
   void merge_jobs(Reports& reports);
   void finish_confirmation(Reports reports);
 
-  void begin_step(Step step, const Reports& recipients, const StoreQuery& query);
+  void begin_step(RebuildStep step, const Reports& recipients, const StoreQuery& query);
   bool check_loss_risk(const Reports& reports) const;
   void require_unchanged_stores(const Reports& reports) const;
   bool may_be_fork(const StoreReport& report) const;
 
   const std::set<NodeId> nodes_;
   const RebuildOptions options_;
-  Step step_ = Step::kSurvey;
+  RebuildStep step_ = RebuildStep::kSurvey;
   std::map<NodeId, StoreQuery> queries_;
   Generation generation_;
   MemberList members_;

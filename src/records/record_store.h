@@ -14,7 +14,7 @@ struct StoreState {
   Generation promise;
   /// False for a new or damaged store, until it is admitted.
   bool is_complete = false;
-  // A copy of the file would include these two, so only a SealedRecordLog saves them.
+  // A copy of the file would include these two, so only a MarkedRecordLog saves them.
   DiskState disk = DiskState::kIntact;
   Generation admitting_generation;  ///< Its rebuild has counted this store, so its records admit it.
 

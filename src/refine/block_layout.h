@@ -24,21 +24,21 @@ class BlockOrder {
   }
 
   /// A bijection whose results sort in the global order.
-  BlockSortKey get_order(BlockId block) const {
+  BlockSortKey get_sort_key(BlockId block) const {
     return (BlockSortKey{get_bucket(block)} << layer_bits_ | get_layer(block)) << group_bits_ |
            keep_bits(block, group_bits_);
   }
 
-  /// The inverse of get_order.
-  BlockId get_block(BlockSortKey order) const {
-    const StateId layer = get_order_layer(order);
-    const std::uint32_t group = keep_bits(get_order_bucket(order) * kInverseMultiplier, bucket_bits_);
-    return BlockId((layer << bucket_bits_ | group) << group_bits_ | keep_bits(order, group_bits_));
+  /// The inverse of get_sort_key.
+  BlockId get_block(BlockSortKey sort_key) const {
+    const StateId layer = get_sort_key_layer(sort_key);
+    const std::uint32_t group = keep_bits(get_sort_key_bucket(sort_key) * kInverseMultiplier, bucket_bits_);
+    return BlockId((layer << bucket_bits_ | group) << group_bits_ | keep_bits(sort_key, group_bits_));
   }
 
   unsigned get_bucket_bits() const { return bucket_bits_; }
-  std::uint32_t get_order_bucket(BlockSortKey order) const {
-    return narrow_cast(order >> (group_bits_ + layer_bits_));
+  std::uint32_t get_sort_key_bucket(BlockSortKey sort_key) const {
+    return narrow_cast(sort_key >> (group_bits_ + layer_bits_));
   }
 
  private:
@@ -57,8 +57,8 @@ class BlockOrder {
   std::uint32_t get_bucket(BlockId block) const {
     return keep_bits((block >> group_bits_) * kMultiplier, bucket_bits_);
   }
-  std::uint32_t get_order_layer(BlockSortKey order) const {
-    return keep_bits(order >> group_bits_, layer_bits_);
+  std::uint32_t get_sort_key_layer(BlockSortKey sort_key) const {
+    return keep_bits(sort_key >> group_bits_, layer_bits_);
   }
   std::uint32_t get_layer(BlockId block) const { return narrow_cast(block >> (group_bits_ + bucket_bits_)); }
 
@@ -73,11 +73,11 @@ class BlockSlots : public BlockOrder {
   BlockSlots(const BlockOrder& order, std::uint32_t first_bucket, std::uint32_t bucket_count)
       : BlockOrder(order), first_bucket_(first_bucket), bucket_count_(bucket_count) {}
 
-  /// Requires that the rank owns the block `order`.
-  LocalIndex get_slot(BlockSortKey order) const {
+  /// Requires that the rank owns the block `sort_key`.
+  LocalIndex get_slot(BlockSortKey sort_key) const {
     const std::uint32_t group =
-        get_order_layer(order) * bucket_count_ + get_order_bucket(order) - first_bucket_;
-    return LocalIndex(group << group_bits_ | keep_bits(order, group_bits_));
+        get_sort_key_layer(sort_key) * bucket_count_ + get_sort_key_bucket(sort_key) - first_bucket_;
+    return LocalIndex(group << group_bits_ | keep_bits(sort_key, group_bits_));
   }
 
  private:
@@ -98,17 +98,19 @@ class BlockLayout : public BlockOrder {
     }
   }
 
-  Rank get_order_owner(BlockSortKey order) const { return get_bucket_owner(get_order_bucket(order)); }
+  Rank get_sort_key_owner(BlockSortKey sort_key) const {
+    return get_bucket_owner(get_sort_key_bucket(sort_key));
+  }
 
   /// Returns the owner of `block`, and its index in the owner's per-block arrays.
   StateLocation locate_block(BlockId block) const {
-    const BlockSortKey order = get_order(block);
-    const Rank rank = get_order_owner(order);
-    return {rank, get_slot(order, rank)};
+    const BlockSortKey sort_key = get_sort_key(block);
+    const Rank rank = get_sort_key_owner(sort_key);
+    return {rank, get_slot(sort_key, rank)};
   }
 
-  /// Returns the index of the block `order` in the per-block arrays of its `owner`.
-  LocalIndex get_slot(BlockSortKey order, Rank owner) const { return get_slots(owner).get_slot(order); }
+  /// Returns the index of the block `sort_key` in the per-block arrays of its `owner`.
+  LocalIndex get_slot(BlockSortKey sort_key, Rank owner) const { return get_slots(owner).get_slot(sort_key); }
   BlockSlots get_slots(Rank owner) const { return {*this, first_buckets_[owner], get_bucket_count(owner)}; }
 
   /// The size of the per-block arrays of `rank`.

@@ -17,13 +17,16 @@ inline bool lacks_memory(const Shard& shard, std::uint64_t bytes_per_state) {
          shard.memory.budget_bytes < scale_to_id_width(bytes_per_state) * shard.local_state_count;
 }
 
-/// Keeps arrays in scratch files during a stage of a jump that does not use them, if memory is short.
+/// Keeps arrays in scratch files during a step that does not use them, if memory is short.
 class SpilledArrays {
  public:
+  /// For a stage of a jump.
   explicit SpilledArrays(const Shard& shard)
-      : is_enabled_(lacks_memory(shard, kJumpBytesPerState)), store_(shard.memory, "jump") {
-    store_.set_used_bytes(shard.memory.budget_bytes);
-  }
+      : SpilledArrays(shard, lacks_memory(shard, kJumpBytesPerState), "jump") {}
+
+  /// `content_name` is that of ScratchWriter.
+  SpilledArrays(const Shard& shard, bool is_memory_short, const char* content_name)
+      : is_enabled_(is_memory_short), store_({0, shard.memory.scratch_space}, content_name) {}
 
   /// `array` must not be used, moved or destroyed until restore_arrays.
   template <typename T>
@@ -43,5 +46,15 @@ class SpilledArrays {
   SpillStore store_;
   std::vector<std::function<void()>> restorers_;
 };
+
+/// Calls `action()`. If `is_memory_short`, the `arrays` are empty meanwhile, and their elements are in a
+/// scratch file; pointers into them become invalid. Throws ScratchError.
+template <typename... T>
+void run_with_spilled_arrays(const Shard& shard, bool is_memory_short, auto action, Buffer<T>&... arrays) {
+  SpilledArrays spilled(shard, is_memory_short, "values");
+  (spilled.spill_array(arrays), ...);
+  action();
+  spilled.restore_arrays();
+}
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

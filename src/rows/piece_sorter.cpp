@@ -19,9 +19,9 @@ namespace {
 /// Smaller rows gain little: a permuted row needs 8 bytes for its state and one new target, and more in a
 /// window that has a small share of all states.
 constexpr std::size_t kMinSortedBytesPerRow = 24;
-/// The compression is judged by the mean of this many pieces, or of fewer with this many rows.
-constexpr std::size_t kJudgedRowCount = 1 << 15;
-constexpr std::size_t kJudgedPieceCount = 8;
+/// The compression is evaluated by the mean of this many pieces, or of fewer with this many rows.
+constexpr std::size_t kSampledRowCount = 1 << 15;
+constexpr std::size_t kSampledPieceCount = 8;
 constexpr std::size_t kTrialsPerWindow = 4;
 /// One sorted window makes a job that keeps its numbering copy the whole input. An unsorted one only takes
 /// more storage. The job extrapolates the gain of its sample, so this gain of a trial almost always suffices.
@@ -116,7 +116,7 @@ class PieceSorter {
         std::ssize(piece.encoded) - static_cast<std::int64_t>(kMinSortedBytesPerRow * range.row_count);
     passed_row_count_ += range.row_count;
     bool starts_trial = false;
-    if (++passed_piece_count_ == kJudgedPieceCount || passed_row_count_ >= kJudgedRowCount) {
+    if (++passed_piece_count_ == kSampledPieceCount || passed_row_count_ >= kSampledRowCount) {
       passed_piece_count_ = passed_row_count_ = 0;
       starts_trial = std::exchange(excess_bytes_, 0) > 0 && range.get_end_state() >= next_trial_state_ &&
                      part_.shape.state_count >= kMinSortedStateCount;
@@ -189,7 +189,7 @@ class PieceSorter {
     const RowIndexes sorted_rows = choose_splitters(rows_).order.sort_rows(rows_);
     const auto unsorted = codec.split_into_pieces(unsorted_rows);
     const auto sorted = codec.split_into_pieces(sorted_rows);
-    const std::size_t spacing = std::min(kTrialPieceSpacing, sorted.size() / kJudgedPieceCount + 1);
+    const std::size_t spacing = std::min(kTrialPieceSpacing, sorted.size() / kSampledPieceCount + 1);
     PackedSize unsorted_size;
     std::uint64_t sorted_patch_count = 0;
     for (std::size_t index = 0; index < sorted.size(); index += spacing) {
@@ -259,7 +259,7 @@ class PieceSorter {
   const PieceConsumer& consume_;
   std::atomic<bool> needs_dense_rows_ = false;
 
-  // Of the pieces that are not yet judged.
+  // Of the pieces that are not yet evaluated.
   std::size_t passed_piece_count_ = 0;
   std::size_t passed_row_count_ = 0;
   std::int64_t excess_bytes_ = 0;  ///< Over kMinSortedBytesPerRow.

@@ -37,7 +37,7 @@ Bytes compute_checksums(const FragmentId& fragment, std::uint64_t first_block, B
 }
 
 /// Fills in the header and checksums of a record whose payload is complete.
-void seal_record(const FragmentId& fragment, Bytes& record) {
+void finalize_record(const FragmentId& fragment, Bytes& record) {
   const RecordHeader header{.fragment = fragment, .checksum = hash_identity(fragment)};
   std::memcpy(record.data(), &header, sizeof header);
   const ByteSpan payload = ByteSpan(record).subspan(get_payload_offset(fragment.segment));
@@ -64,7 +64,7 @@ std::uint64_t get_record_size(const SegmentRef& segment) {
 Bytes make_record(const FragmentId& fragment, ByteSpan payload) {
   Bytes record(get_payload_offset(fragment.segment));
   record.append(payload);
-  seal_record(fragment, record);
+  finalize_record(fragment, record);
   return record;
 }
 
@@ -88,7 +88,7 @@ std::vector<Bytes> encode_segment(std::uint64_t job_id, const SegmentRef& segmen
   }
   compute_fragments(data, parity, fragment_size);
   for (std::size_t index = 0; index < records.size(); ++index) {
-    seal_record({job_id, segment, index}, records[index]);
+    finalize_record({job_id, segment, index}, records[index]);
   }
   return records;
 }

@@ -24,7 +24,7 @@ struct Context {
   const Shard& shard;
   const VerificationTask& task;
   const OutputLayout& layout;
-  Progress& progress;
+  CheckProgress& progress;
 };
 
 /// Returns the part `slice` of `slice_count` equal parts of `values`.

@@ -58,7 +58,7 @@ Totals& Totals::operator+=(const Totals& other) {
   return *this;
 }
 
-Bytes Progress::State::encode_state() const {
+Bytes CheckProgress::State::encode_state() const {
   ByteWriter writer;
   writer.write_value(header);
   writer.write_value(std::array{input.position, signatures.position});
@@ -71,7 +71,7 @@ Bytes Progress::State::encode_state() const {
   return writer.take_bytes();
 }
 
-Progress::State Progress::State::decode_state(ByteSpan encoded) {
+CheckProgress::State CheckProgress::State::decode_state(ByteSpan encoded) {
   ByteReader reader(encoded);
   State state{reader.read_value<Header>()};
   state.input.position = reader.read_value<StateId>();
@@ -85,7 +85,7 @@ Progress::State Progress::State::decode_state(ByteSpan encoded) {
   return state;
 }
 
-Bytes Progress::broadcast_initial_state(const Shard& shard, const VerificationTask& task) {
+Bytes CheckProgress::broadcast_initial_state(const Shard& shard, const VerificationTask& task) {
   if (shard.rank != 0) return shard.communicator.broadcast_bytes({});
   const State state{{fingerprint_task(task), task.quotient.search_depths.empty() ? 0U : 1U},
                     draw_multiset_key(shard.shape.symbol_count)};
@@ -95,7 +95,7 @@ Bytes Progress::broadcast_initial_state(const Shard& shard, const VerificationTa
   return shard.communicator.broadcast_bytes(writer.take_bytes());
 }
 
-Progress::State Progress::select_state(const VerificationTask& task, ByteSpan initial_state) {
+CheckProgress::State CheckProgress::select_state(const VerificationTask& task, ByteSpan initial_state) {
   ByteReader reader(initial_state);
   // Each rank of the refinement computes its own rules, and the proof needs one list for all states.
   if (!std::ranges::equal(reader.read_array<Bytes>(), encode_rules(task.quotient.rules)))
@@ -105,7 +105,7 @@ Progress::State Progress::select_state(const VerificationTask& task, ByteSpan in
   return State::decode_state(task.saved_progress);
 }
 
-Progress::Progress(const Shard& shard, const VerificationTask& task, ByteSpan initial_state)
+CheckProgress::CheckProgress(const Shard& shard, const VerificationTask& task, ByteSpan initial_state)
     : shard_(shard),
       task_(task),
       state_(select_state(task, initial_state)),
@@ -120,7 +120,7 @@ Progress::Progress(const Shard& shard, const VerificationTask& task, ByteSpan in
   if (shard.rank == 0) totals = {state_.input.sums, sums};
 }
 
-std::pair<Totals, StateId> Progress::reduce_totals(StateId position) {
+std::pair<Totals, StateId> CheckProgress::reduce_totals(StateId position) {
   const std::uint64_t milliseconds = (task_.get_time() - last_save_time_) / std::chrono::milliseconds(1);
   Outbox<Totals> outbox(shard_.rank_count, {totals});
   const Delivery<Totals> delivery =
@@ -131,13 +131,13 @@ std::pair<Totals, StateId> Progress::reduce_totals(StateId position) {
   return {sum, to_id(std::ranges::min(delivery.summaries)[0])};
 }
 
-bool Progress::is_save_due(double interval_fraction) const {
+bool CheckProgress::is_save_due(double interval_fraction) const {
   constexpr double kResumedIntervalFraction = 0.1;
   if (task_.is_resumed) interval_fraction *= kResumedIntervalFraction;
   return task_.save_progress && unsaved_time_ >= interval_fraction * task_.progress_interval;
 }
 
-void Progress::save_state() {
+void CheckProgress::save_state() {
   if (shard_.rank != 0) return;
   task_.save_progress(state_.encode_state());
   last_save_time_ = task_.get_time();
@@ -148,7 +148,7 @@ void Progress::save_state() {
 std::vector<dfamin::SegmentRef> dfamin::DFAMIN_ID_NAMESPACE::list_saved_segments(
     const VerificationTask& task) {
   if (!verify::has_fingerprint(task.saved_progress, verify::fingerprint_task(task))) return {};
-  auto state = verify::Progress::State::decode_state(task.saved_progress);
+  auto state = verify::CheckProgress::State::decode_state(task.saved_progress);
   std::vector<SegmentRef> segments = std::move(state.signatures.key_segments);
   for (const DatasetSegment& entry : state.input.unproved_states) segments.push_back(entry.segment);
   return segments;

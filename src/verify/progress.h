@@ -56,14 +56,14 @@ struct SavedSignatures {
 };
 
 /// The state of the checks that outlives an interruption. Its saved form is independent of the placement.
-class Progress {
+class CheckProgress {
  public:
   /// Collective: one broadcast, which no check precedes. Returns the `initial_state` of the constructor.
   static Bytes broadcast_initial_state(const Shard& shard, const VerificationTask& task);
 
   /// Starts from `task.saved_progress` if that was saved for the same input and quotient. Checks that this
   /// rank has the rules of rank 0.
-  Progress(const Shard& shard, const VerificationTask& task, ByteSpan initial_state);
+  CheckProgress(const Shard& shard, const VerificationTask& task, ByteSpan initial_state);
 
   /// Has the random key of all hashes. Equal on all ranks.
   const MultisetHasher& get_hasher() const { return hasher_; }

@@ -103,7 +103,7 @@ class Sweep {
 
   const ChunkChecker& checker_;
   const Context& context_;
-  Progress& progress_;
+  CheckProgress& progress_;
   std::vector<PieceTask> tasks_;
   std::size_t next_task_ = 0;
   std::uint64_t saved_patch_count_ = 0;

@@ -46,7 +46,7 @@ std::vector<TaskPiece> take_loaded_pieces(const Shard& shard, const Verification
 }
 
 /// Collective. Lists the pieces of the state map in `verified`.
-LocalInput read_local_input(const Shard& shard, const VerificationTask& task, Progress& progress,
+LocalInput read_local_input(const Shard& shard, const VerificationTask& task, CheckProgress& progress,
                             Buffer<VerifiedPiece>& verified) {
   const bool checks_rows = progress.get_saved_input().position != kNoState;
   const bool reads_depths = checks_rows && progress.has_search_depths();
@@ -178,7 +178,7 @@ Totals sweep_rows(const Context& context, LocalInput input, std::optional<Distin
 VerifiedResult run_checks(const Shard& shard, const VerificationTask& task, ByteSpan initial_state) {
   const Shape& output_shape = task.quotient.output.shape;
   shard.report_step({"reading the certificate"});
-  Progress progress(shard, task, initial_state);
+  CheckProgress progress(shard, task, initial_state);
   VerifiedPieces pieces;
   LocalInput input = read_local_input(shard, task, progress, pieces.state_map);
   const OutputLayout layout = check_numbering(shard, output_shape, input.state_map);
@@ -197,7 +197,7 @@ VerifiedResult run_checks(const Shard& shard, const VerificationTask& task, Byte
 }  // namespace verify
 
 VerifiedResult verify_quotient(const Shard& shard, const VerificationTask& task) {
-  const Bytes initial_state = verify::Progress::broadcast_initial_state(shard, task);
+  const Bytes initial_state = verify::CheckProgress::broadcast_initial_state(shard, task);
   VerifiedResult result;
   verify::run_with_failure_propagation(shard, [&](const Shard& checked_shard) {
     result = verify::run_checks(checked_shard, task, initial_state);

@@ -1,7 +1,7 @@
 // With plain etcd, each scenario here that alters a disk loses an acknowledged write.
 #include "etcd/client/etcd_admin.h"
 #include "etcd/client/etcd_gateway.h"
-#include "etcd/supervisor/disk_seal.h"
+#include "etcd/supervisor/identity_marker.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {
@@ -13,13 +13,13 @@ enum class DiskFault { kEmptyData, kReinstalled, kOldData, kOldWholeDisk };
 
 class DiskTest : public ClusterTest {
  protected:
-  /// The node's next start finds a valid seal from another boot.
+  /// The node's next start finds a valid marker from another boot.
   void simulate_reboot(NodeId node_id) {
     const NodeFiles files(get_config(node_id));
-    seal_etcd_directory(files);
-    nlohmann::json identity = read_state_file(files.seal_identity).value();
+    mark_etcd_directory(files);
+    nlohmann::json identity = read_state_file(files.marker_identity).value();
     identity["boot_id"] = "previous";
-    write_state_file(files.seal_identity, identity);
+    write_state_file(files.marker_identity, identity);
   }
 
   void back_up_node(NodeId node_id) {
@@ -176,14 +176,14 @@ TEST_F(DiskTest, LogReaderStopsAtATruncatedRecord) {
   EXPECT_EQ(positions.back(), LogPosition{});
 }
 
-TEST_F(DiskTest, SealDetectsAnIncrementalRestore) {
+TEST_F(DiskTest, IdentityMarkerDetectsAnIncrementalRestore) {
   start_cluster(1);
   stop_all_nodes();
   const NodeFiles files(get_config(0));
-  EXPECT_EQ(inspect_seal(files), DiskState::kIntact);
+  EXPECT_EQ(inspect_marker(files), DiskState::kIntact);
   const fs::path log_file = find_newest_log_file(files.etcd_directory);
   fs::last_write_time(log_file, fs::last_write_time(log_file) - std::chrono::seconds(1));
-  EXPECT_EQ(inspect_seal(files), DiskState::kReplaced);
+  EXPECT_EQ(inspect_marker(files), DiskState::kReplaced);
 }
 
 }  // namespace

@@ -78,8 +78,8 @@ TEST(Skew, ReplaysALargeLogSegmentInBatches) {
     const RefineContext context{shard, options, base.input, base.checkpoint, base.sink};
     RoundLog log(context);
     for (StateId index = 0; shard.rank == 0 && index < kRoundCount * kStateCount; ++index)
-      log.append_updates(
-          std::array{MemberUpdate{index % kStateCount, BlockId(1 + index / kStateCount), SizeClass::kHeavy}});
+      log.append_updates(std::array{
+          BlockMemberUpdate{index % kStateCount, BlockId(1 + index / kStateCount), SizeClass::kHeavy}});
     log.finish_rounds(std::uint64_t{kRoundCount} * kStateCount);
     log.flush_rounds();
 
@@ -141,7 +141,7 @@ TEST(Skew, SlicesDivideManyBlocksAndOneHugeBlockEvenly) {
       for (Buffer<Key>& page : pages) {
         for (Key& key : page) {
           const auto word = static_cast<std::uint32_t>(random());
-          key = is_huge ? Key{7, {word, 0}, 1, 1} : Key{layout.get_order(BlockId(word / 4)), {}, 0, 1};
+          key = is_huge ? Key{7, {word, 0}, 1, 1} : Key{layout.get_sort_key(BlockId(word / 4)), {}, 0, 1};
         }
       }
       constexpr double kMeanKeyCount = 1.0 * kStateCount / kSliceCount / kRankCount;

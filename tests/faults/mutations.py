@@ -48,8 +48,8 @@ MUTATIONS = {
     # The control: with verification, the same wrong merge fails the job and yields no result.
     "wrong_merge": Mutation((WRONG_MERGE,), "no_faults", frozenset({"no_failure"}), WRONG_RESULT_RULES),
     "trusted_reboot": Mutation(
-        (Edit("src/etcd/supervisor/disk_seal.cpp", r"DiskState::kRebooted", "DiskState::kIntact"),
-         Edit("src/node/sealed_record_log.cpp", r"std::min\(state.disk, DiskState::kRebooted\)",
+        (Edit("src/etcd/supervisor/identity_marker.cpp", r"DiskState::kRebooted", "DiskState::kIntact"),
+         Edit("src/node/marked_record_log.cpp", r"std::min\(state.disk, DiskState::kRebooted\)",
               "state.disk")),
         "stale_quorum", frozenset({"job_retained", "completion"})),
     "slow_rejoin": Mutation(

@@ -160,7 +160,7 @@ TEST(AliasingTest, KeysOfARound) {
   EXPECT_EQ(groups.heavy_tallies.size(), kBlockCount);
   for (StateId block = 0; block < kBlockCount; ++block) {
     const Tally& tally = groups.tallies[block];
-    EXPECT_EQ(tally.order, kLow | block << 32);
+    EXPECT_EQ(tally.sort_key, kLow | block << 32);
     EXPECT_EQ(tally.subblock_count, kSubblockCount);
     EXPECT_EQ(tally.touched_size, 2 * kSubblockCount * kHigh);
   }

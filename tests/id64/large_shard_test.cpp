@@ -150,9 +150,9 @@ TEST(LargeBlockLayoutTest, GivesEachBlockItsOwnSlot) {
     for (StateId block = 12345; block < state_count; block += StateId{1} << 31)
       blocks.insert({block, mix_bits(block) % state_count});
     for (const StateId block : blocks) {
-      EXPECT_EQ(layout.get_block(layout.get_order(BlockId(block))), block);
+      EXPECT_EQ(layout.get_block(layout.get_sort_key(BlockId(block))), block);
       // KeyGrouper relies on it.
-      EXPECT_LT(layout.get_order(BlockId(block)), kMaxStateCount);
+      EXPECT_LT(layout.get_sort_key(BlockId(block)), kMaxStateCount);
       const StateLocation owner = layout.locate_block(BlockId(block));
       EXPECT_LT(owner.index, layout.get_slot_count(owner.rank));
       EXPECT_TRUE(slots.emplace(owner.rank, owner.index).second);

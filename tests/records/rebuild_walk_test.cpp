@@ -299,7 +299,7 @@ class RebuildWalk {
     const DiskState disk = draw_below(2) == 0 ? DiskState::kRebooted
                            : forgets          ? DiskState::kReplaced
                                               : DiskState::kIntact;
-    // A snapshot also restores the seal.
+    // A snapshot also restores the identity marker.
     const StoreContent content = forgets ? *draw_element(machine.backups) : store_node.log.content;
     machine.looks_rebooted = std::min(content.state.get_disk_state(), disk) == DiskState::kRebooted;
     machine.has_forgotten |= forgets;

@@ -23,7 +23,7 @@ struct MemoryLog : RecordLog {
 struct SimulatedNode {
   /// Discards what is not on the disk.
   void restart_process() { store = std::make_unique<RecordStore>(log, ++incarnation); }
-  /// `disk` is the verdict of the seal.
+  /// `disk` is the verdict of the marker.
   void replace_disk(StoreContent content, DiskState disk = DiskState::kReplaced);
   bool is_admitted() const { return log.content.state.is_admitted(); }
 

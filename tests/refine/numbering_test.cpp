@@ -26,8 +26,8 @@ TEST(BlockLayout, IsABijectionUpToTheStateLimit) {
     for (BlockId block(kMaxStateCount - 1); block > 1'000'003;
          block = BlockId(block - (block % 2 == 0 ? 1 : 1'000'003))) {
       const StateLocation owner = layout.locate_block(block);
-      ASSERT_EQ(layout.get_block(layout.get_order(block)), block);
-      ASSERT_EQ(layout.get_order_owner(layout.get_order(block)), owner.rank);
+      ASSERT_EQ(layout.get_block(layout.get_sort_key(block)), block);
+      ASSERT_EQ(layout.get_sort_key_owner(layout.get_sort_key(block)), owner.rank);
       ASSERT_LT(owner.index, layout.get_slot_count(owner.rank));
       ASSERT_TRUE(locations.emplace(owner.rank, owner.index).second);
     }
@@ -109,7 +109,7 @@ TEST(KeyGrouper, SortsManyKeysWhateverTheirDistribution) {
     std::map<std::pair<std::uint32_t, std::array<std::uint32_t, 2>>, StateId> expected_offsets;
     for (Buffer<Key>& message : messages) {
       std::ranges::generate(message, draw_key);
-      for (const Key& key : message) expected_offsets[{key.order, key.fingerprint}];
+      for (const Key& key : message) expected_offsets[{key.sort_key, key.fingerprint}];
     }
     StateId subblock_count = 0;
     for (auto& [subblock, offset] : expected_offsets) offset = subblock_count++;
@@ -118,7 +118,7 @@ TEST(KeyGrouper, SortsManyKeysWhateverTheirDistribution) {
     const std::uint32_t* subblock = groups.key_subblocks.data();
     for (const Buffer<Key>& message : messages) {
       for (const Key& key : message)
-        ASSERT_EQ(*subblock++, expected_offsets.at({key.order, key.fingerprint}));
+        ASSERT_EQ(*subblock++, expected_offsets.at({key.sort_key, key.fingerprint}));
     }
   }
 }

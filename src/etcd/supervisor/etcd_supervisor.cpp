@@ -6,7 +6,7 @@
 #include "config/credentials.h"
 #include "etcd/client/etcd_gateway.h"
 #include "etcd/client/mirror_snapshot.h"
-#include "etcd/supervisor/disk_seal.h"
+#include "etcd/supervisor/identity_marker.h"
 
 namespace dfamin {
 namespace {
@@ -59,11 +59,11 @@ EtcdSupervisor::~EtcdSupervisor() {
   const std::lock_guard lock(mutex_);
   next_check_time_ = Clock::time_point::max();
   try {
-    renew_seal(files_, status_.raft_index);
+    renew_marker(files_, status_.raft_index);
     member_.stop_process();  // Before task_ ends, so that a leader can hand over.
     record_log_end(files_);
   } catch (const std::exception& error) {
-    spdlog::warn("cannot seal the etcd directory: {}", error.what());
+    spdlog::warn("cannot write the identity marker of the etcd directory: {}", error.what());
   }
 }
 
@@ -207,7 +207,7 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     spdlog::debug("{}", error.what());  // etcd serves no client before it has had a leader.
     carry_out_action(policy_.observe_silence(context_.get_cluster_state().is_connected, Clock::now()));
   }
-  // The destructor aborts a running check, and then needs the index to renew the seal.
+  // The destructor aborts a running check, and then needs the index to renew the marker.
   if (status.raft_index == 0) status.raft_index = status_.raft_index;
   status_ = status;
   is_voting_ = status.leader_id != 0 && !status.is_learner;
@@ -226,7 +226,7 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     confirm_quorum(local_etcd_);
     member_.mark_intact();
   }
-  renew_seal(files_, status.raft_index);
+  renew_marker(files_, status.raft_index);
   const std::uint64_t former_leader_id = std::exchange(leader_id_, status.leader_id);
   if (status.leader_id == status.member_id && former_leader_id != status.leader_id) {
     const auto former_leader = std::ranges::find(self.members, former_leader_id, &KnownMember::member_id);

@@ -5,7 +5,7 @@
 
 #include "base/machine.h"
 #include "etcd/client/revision_offset.h"
-#include "etcd/supervisor/disk_seal.h"
+#include "etcd/supervisor/identity_marker.h"
 #include "net/rpc.h"
 
 namespace dfamin {
@@ -65,7 +65,7 @@ LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Tr
   std::filesystem::remove_all(files_.import_directory);
   if (std::filesystem::exists(files_.superseded_marker)) report_.log = {};
   if (report_.log.position.index == 0) {
-    revoke_seal(files_);
+    revoke_marker(files_);
   } else {
     report_.disk = inspect_disk();
     if (const auto stored = read_state_record<MembersFile>(files_.members)) {
@@ -108,7 +108,7 @@ VoterReport LocalMember::get_report() const {
 }
 
 DiskState LocalMember::inspect_disk() const {
-  const DiskState disk = inspect_seal(files_);
+  const DiskState disk = inspect_marker(files_);
   return disk == DiskState::kRebooted && config_.no_disk_rollback ? DiskState::kIntact : disk;
 }
 
@@ -215,7 +215,7 @@ bool LocalMember::is_superseded(Generation generation) const {
 void LocalMember::erase_directory() {
   kill_process();  // A leader would first try to hand over.
   stop_process();
-  revoke_seal(files_);
+  revoke_marker(files_);
   update_report(
       [](VoterReport& report) { report = {.node_id = report.node_id, .incarnation = report.incarnation}; });
   // An earlier one remains only while it has jobs that nothing else has.
@@ -228,7 +228,7 @@ void LocalMember::erase_directory() {
 }
 
 void LocalMember::mark_intact() {
-  seal_etcd_directory(files_);
+  mark_etcd_directory(files_);
   update_report([](VoterReport& report) { report.disk = DiskState::kIntact; });
   confirm_voters();
 }

@@ -109,12 +109,12 @@ FaultDetector::FaultDetector(const Job& job, double unix_time, double poll_inter
 }
 
 void FaultDetector::record_poll(NodeId node_id) {
-  Member& member = members_.at(node_id);
+  EpochMember& member = members_.at(node_id);
   if (!member.unanswered_since) member.unanswered_since = now_;
 }
 
 void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
-  Member& member = members_.at(node_id);
+  EpochMember& member = members_.at(node_id);
   const ActivityCounters& before = member.report.counters;
   const ActivityCounters& after = report.counters;
   if (!member.report.has_joined || report.operation_count != member.report.operation_count ||
@@ -198,13 +198,13 @@ UsageSummary FaultDetector::get_usage() const {
   return usage;
 }
 
-std::optional<double> FaultDetector::get_processor_share(const Member& member) {
+std::optional<double> FaultDetector::get_processor_share(const EpochMember& member) {
   const double active_count = member.running_rank_count + member.runnable_rank_count;
   if (active_count < kMinActiveRankCount) return std::nullopt;
   return std::min(1.0, member.running_thread_count / active_count);
 }
 
-double FaultDetector::compute_median(const std::function<double(const Member&)>& get_value) const {
+double FaultDetector::compute_median(const std::function<double(const EpochMember&)>& get_value) const {
   std::vector<double> values;
   values.reserve(members_.size());
   for (const auto& [node_id, member] : members_) values.push_back(get_value(member));
@@ -216,13 +216,13 @@ double FaultDetector::compute_median(const std::function<double(const Member&)>&
 // The bandwidth is a peak, so a high one does not prove that less traffic causes no queues.
 double FaultDetector::compute_queueing_rate() const {
   const double bandwidth =
-      compute_median([](const Member& member) { return member.report.bytes_per_second; });
+      compute_median([](const EpochMember& member) { return member.report.bytes_per_second; });
   return std::min(bandwidth, NetworkEstimate().bytes_per_second) / kSlowFactor;
 }
 
 std::optional<Fault> FaultDetector::detect_member_fault(
     FaultKind kind, std::string_view symptom,
-    const std::function<bool(NodeId, const Member&)>& is_faulty) const {
+    const std::function<bool(NodeId, const EpochMember&)>& is_faulty) const {
   std::vector<NodeId> suspects;
   for (const auto& [node_id, member] : members_) {
     if (is_faulty(node_id, member)) suspects.push_back(node_id);
@@ -232,17 +232,17 @@ std::optional<Fault> FaultDetector::detect_member_fault(
 }
 
 std::optional<Fault> FaultDetector::detect_silence(const ClusterView& view) const {
-  const auto has_stopped = [&](NodeId node_id, const Member& member) {
+  const auto has_stopped = [&](NodeId node_id, const EpochMember& member) {
     return member.refusal_count >= (view.is_healthy(node_id) ? kMaxRefusalCount : 1) ||
            member.report.incarnation != member.incarnation;
   };
-  const auto has_expired = [&](NodeId node_id, const Member& member) {
+  const auto has_expired = [&](NodeId node_id, const EpochMember& member) {
     return !view.is_healthy(node_id) && get_silence(member) > kSilenceWithoutLeaseSeconds;
   };
-  const auto is_unreachable = [&](NodeId /*node_id*/, const Member& member) {
+  const auto is_unreachable = [&](NodeId /*node_id*/, const EpochMember& member) {
     return get_silence(member) > kSilenceWithLeaseSeconds;
   };
-  const auto has_missed_epoch = [&](NodeId /*node_id*/, const Member& member) {
+  const auto has_missed_epoch = [&](NodeId /*node_id*/, const EpochMember& member) {
     return member.report_time > kJoinTimeoutSeconds && member.report.mirror_revision < epoch_;
   };
   if (auto fault = detect_member_fault(FaultKind::kLost, "stopped or restarted", has_stopped)) return fault;
@@ -258,7 +258,7 @@ std::optional<Fault> FaultDetector::detect_silence(const ClusterView& view) cons
 std::optional<Fault> FaultDetector::detect_stalled_disks(const ClusterView& view) const {
   std::optional<Fault> fault = detect_member_fault(
       FaultKind::kStalledDisk, "made no progress on a failed or hung disk",
-      [&](NodeId node_id, const Member& member) {
+      [&](NodeId node_id, const EpochMember& member) {
         const bool is_blocked = member.report_time - member.activity_time > kStalledDiskTimeoutSeconds;
         return member.report.has_stalled_disk && (is_blocked || !view.is_healthy(node_id));
       });
@@ -273,7 +273,7 @@ std::optional<Fault> FaultDetector::detect_partition() const {
   // The polls are staggered, so the other nodes of the partition have been silent for a shorter time.
   std::optional<Fault> fault = detect_member_fault(
       FaultKind::kPartitioned, "stopped answering together",
-      [&](NodeId /*node_id*/, const Member& member) { return get_silence(member) > kMinOutageSeconds; });
+      [&](NodeId /*node_id*/, const EpochMember& member) { return get_silence(member) > kMinOutageSeconds; });
   return fault && 2 * fault->suspects.size() < members_.size() ? fault : std::nullopt;
 }
 
@@ -300,7 +300,7 @@ std::optional<Fault> FaultDetector::detect_broken_link() const {
     const double idle_time = std::max(receiver.receive_time, receiver.operation_time);
     if (receiver.report_time - idle_time < kLinkTimeoutSeconds / 2) continue;
     for (const NodeId sender_id : receiver.report.awaited_nodes) {
-      const Member& sender = members_.at(sender_id);
+      const EpochMember& sender = members_.at(sender_id);
       const bool is_sent = sender.report.operation_count == receiver.report.operation_count
                                ? !contains_node(sender.report.unsent_nodes, receiver_id)
                                : sender.report.operation_count > receiver.report.operation_count;
@@ -335,7 +335,7 @@ std::optional<Fault> FaultDetector::detect_deadlock() const {
 std::optional<Fault> FaultDetector::detect_stuck_workers(const ClusterView& view) const {
   std::optional<Fault> fault = detect_member_fault(
       FaultKind::kTransientError, "answered but made no progress, as with a hung disk",
-      [](NodeId /*node_id*/, const Member& member) {
+      [](NodeId /*node_id*/, const EpochMember& member) {
         return member.report_time - member.activity_time >
                (member.report.has_joined ? kInactivityTimeoutSeconds : kStartTimeoutSeconds);
       });
@@ -345,9 +345,9 @@ std::optional<Fault> FaultDetector::detect_stuck_workers(const ClusterView& view
 
 // The node is no suspect, because the probes leave it out, and its next process must not be excluded.
 std::optional<Fault> FaultDetector::detect_drain() {
-  std::optional<Fault> fault =
-      detect_member_fault(FaultKind::kDraining, "got SIGTERM and drained",
-                          [](NodeId /*node_id*/, const Member& member) { return member.report.is_draining; });
+  std::optional<Fault> fault = detect_member_fault(
+      FaultKind::kDraining, "got SIGTERM and drained",
+      [](NodeId /*node_id*/, const EpochMember& member) { return member.report.is_draining; });
   if (!fault) return std::nullopt;
   const WorkerReport& root = members_.at(root_node_).report;
   if (!drain_start_time_) {
@@ -365,32 +365,32 @@ std::optional<Fault> FaultDetector::detect_flapping(double elapsed_seconds) {
   for (auto& [node_id, member] : members_) {
     member.outage_seconds = std::max(0.0, member.outage_seconds - kToleratedOutageFraction * elapsed_seconds);
   }
-  const double limit_seconds = kMaxOutageSeconds + kSkewFactor * compute_median(&Member::outage_seconds);
+  const double limit_seconds = kMaxOutageSeconds + kSkewFactor * compute_median(&EpochMember::outage_seconds);
   return detect_member_fault(
       FaultKind::kSlow, "repeatedly stopped answering",
-      [&](NodeId /*node_id*/, const Member& member) { return member.outage_seconds > limit_seconds; });
+      [&](NodeId /*node_id*/, const EpochMember& member) { return member.outage_seconds > limit_seconds; });
 }
 
 // That the others wait for a node proves nothing, because it may have more work. Each test below therefore
 // needs evidence that the node gets less from its processor or network than the others do.
 std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
-  const double running_fraction = 1 - compute_median(&Member::paused_fraction);
-  const double unstolen_fraction = 1 - compute_median(&Member::steal_fraction);
-  const double processor_share = compute_median(&Member::active_processor_share);
-  const double cpu_load = compute_median(&Member::cpu_load);
-  const double peak_cpu_load = std::min(1.0, compute_median(&Member::peak_cpu_load));
-  const double traffic_rate = compute_median(&Member::traffic_rate);
-  const double peak_traffic_rate = compute_median(&Member::peak_traffic_rate);
+  const double running_fraction = 1 - compute_median(&EpochMember::paused_fraction);
+  const double unstolen_fraction = 1 - compute_median(&EpochMember::steal_fraction);
+  const double processor_share = compute_median(&EpochMember::active_processor_share);
+  const double cpu_load = compute_median(&EpochMember::cpu_load);
+  const double peak_cpu_load = std::min(1.0, compute_median(&EpochMember::peak_cpu_load));
+  const double traffic_rate = compute_median(&EpochMember::traffic_rate);
+  const double peak_traffic_rate = compute_median(&EpochMember::peak_traffic_rate);
   const double queueing_rate = compute_queueing_rate();
   const double slow_round_trip =
-      std::max(kMinSlowRoundTripSeconds, kSlowRoundTripFactor * compute_median([](const Member& member) {
+      std::max(kMinSlowRoundTripSeconds, kSlowRoundTripFactor * compute_median([](const EpochMember& member) {
                                            return member.report.round_trip_seconds;
                                          }));
   const std::vector<NodeId> stragglers = find_stragglers();
 
   // The upper median, because a slow node waits least, and may be one of only two.
   const double waiting_fraction =
-      -compute_median([](const Member& member) { return -member.waiting_fraction; });
+      -compute_median([](const EpochMember& member) { return -member.waiting_fraction; });
   EpochSample sample{elapsed_seconds, waiting_fraction, members_.at(root_node_).report.commit_count};
   for (auto& [node_id, member] : members_) {
     const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction;
@@ -415,7 +415,7 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
   const std::vector<NodeId> slow_nodes = slow_node_policy_.select_slow_nodes(sample);
   return detect_member_fault(
       FaultKind::kSlow, kSlownessSymptom,
-      [&](NodeId node_id, const Member& /*member*/) { return contains_node(slow_nodes, node_id); });
+      [&](NodeId node_id, const EpochMember& /*member*/) { return contains_node(slow_nodes, node_id); });
 }
 
 /// Returns the few nodes for which most others have been waiting, if there are such.

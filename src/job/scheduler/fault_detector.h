@@ -63,7 +63,7 @@ class FaultDetector {
   EpochAge get_age() const { return members_.at(root_node_).report.age; }
 
  private:
-  struct Member {
+  struct EpochMember {
     std::uint64_t incarnation = 0;
     WorkerReport report;  ///< The latest.
     double report_time = 0;
@@ -95,13 +95,16 @@ class FaultDetector {
 
   /// Returns the part of the processor time that its ranks ask for and its process gets, or nothing if they
   /// are nearly idle.
-  static std::optional<double> get_processor_share(const Member& member);
-  double get_silence(const Member& member) const { return now_ - member.unanswered_since.value_or(now_); }
+  static std::optional<double> get_processor_share(const EpochMember& member);
+  double get_silence(const EpochMember& member) const {
+    return now_ - member.unanswered_since.value_or(now_);
+  }
   /// Returns the traffic, in bytes per second, above which a delay may be queueing.
   double compute_queueing_rate() const;
-  double compute_median(const std::function<double(const Member&)>& get_value) const;
-  std::optional<Fault> detect_member_fault(FaultKind kind, std::string_view symptom,
-                                           const std::function<bool(NodeId, const Member&)>& is_faulty) const;
+  double compute_median(const std::function<double(const EpochMember&)>& get_value) const;
+  std::optional<Fault> detect_member_fault(
+      FaultKind kind, std::string_view symptom,
+      const std::function<bool(NodeId, const EpochMember&)>& is_faulty) const;
   std::optional<Fault> detect_silence(const ClusterView& view) const;
   std::optional<Fault> detect_stalled_disks(const ClusterView& view) const;
   std::optional<Fault> detect_partition() const;
@@ -120,7 +123,7 @@ class FaultDetector {
   double now_ = 0;
   std::optional<double> drain_start_time_;
   std::uint64_t drain_commit_count_ = 0;  ///< At that time.
-  std::map<NodeId, Member> members_;
+  std::map<NodeId, EpochMember> members_;
 };
 
 }  // namespace dfamin

@@ -162,7 +162,7 @@ class PassRunner {
     raised_nodes_.push_back(UINT32_MAX);
     const std::uint32_t* node = raised_nodes_.data();
     const ClosureValue* const values = values_.data();
-    const MemberAddress* outer_addresses = region.outer_addresses.data();
+    const BlockMemberAddress* outer_addresses = region.outer_addresses.data();
     for (const NodeRun run : region.runs) {
       ValueRecord* end = records_.data();
       for (; *node < run.get_member_end(); ++node)
@@ -173,7 +173,7 @@ class PassRunner {
           *end++ = ValueRecord::split_value(*node - run.first_node, values[*node]);
           continue;
         }
-        const MemberAddress address = outer_addresses[*node - run.get_member_end()];
+        const BlockMemberAddress address = outer_addresses[*node - run.get_member_end()];
         hop_order_.push_back(pack_pair(address.region, narrow_cast(hops_.size())));
         hops_.push_back({run.peer, ValueRecord::split_value(address.position, values[*node])});
       }

@@ -16,7 +16,7 @@ constexpr std::uint64_t kSourceBytesPerState = 4;
 enum PacketKind : std::uint32_t {
   kMemberEdges,  ///< Records of type EdgeRecord.
   kOuterEdges,   ///< The same, for the sources that are outer nodes.
-  /// Records of type MemberAddress: one whose `position` is NodeRun::member_count, and then one for each
+  /// Records of type BlockMemberAddress: one whose `position` is NodeRun::member_count, and then one for each
   /// outer node. Each run has one such packet.
   kRunNodes,
   kPacketKindCount
@@ -28,13 +28,13 @@ struct EdgeRecord {
   std::uint32_t target_position;
 };
 
-/// A MemberAddress as a number that is 0 for kNoRegion.
+/// A BlockMemberAddress as a number that is 0 for kNoRegion.
 using PackedAddress = std::uint64_t;
 
 PackedAddress pack_address(RegionId region, std::uint32_t position) {
   return pack_pair(region + 1, position);
 }
-MemberAddress unpack_address(PackedAddress address) { return {get_high(address) - 1, get_low(address)}; }
+BlockMemberAddress unpack_address(PackedAddress address) { return {get_high(address) - 1, get_low(address)}; }
 
 /// Returns the address of each slot.
 Buffer<PackedAddress> publish_addresses(const SweepGraph& graph, const RegionLayout& layout,
@@ -70,7 +70,7 @@ class SliceBuilder {
     slice_ = layout_.get_local_slice(unit);
     const std::span<const Chunk> chunks = layout_.get_chunks(unit);
     for (const Chunk& chunk : chunks) {
-      for_each_member(chunk, [&](LocalIndex, MemberAddress address) {
+      for_each_member(chunk, [&](LocalIndex, BlockMemberAddress address) {
         ++runs_[get_run_index(address.region)].run.member_count;
       });
     }
@@ -118,10 +118,10 @@ class SliceBuilder {
     const RowTargets& rows = graph_.list_targets(chunk, [&](Slot slot) { return addresses_[slot] != 0; });
     for (RowOffset row = 0; row < chunk.state_count; ++row) {
       const LocalIndex source = chunk.first_index.add_offset(row);
-      const MemberAddress source_address = unpack_address(addresses_[source]);
+      const BlockMemberAddress source_address = unpack_address(addresses_[source]);
       for (const Slot target : rows.get_targets(row)) {
         if (target == source) continue;
-        const MemberAddress target_address = unpack_address(addresses_[target]);
+        const BlockMemberAddress target_address = unpack_address(addresses_[target]);
         const std::uint32_t run_index = get_run_index(target_address.region);
         const bool is_outer = target_address.region != source_address.region;
         edges_.push_back(
@@ -172,13 +172,13 @@ class SliceBuilder {
     }
     Buffer<LocalIndex> states(node_count);
     for (const Chunk& chunk : chunks) {
-      for_each_member(chunk, [&](LocalIndex state, MemberAddress address) {
+      for_each_member(chunk, [&](LocalIndex state, BlockMemberAddress address) {
         states[runs_[run_indexes_[address.region]].run.first_node + address.position] = state;
       });
     }
     for (const OuterNode& node : outer_nodes_)
       states[runs_[node.run_index].run.first_node + node.position] = node.state;
-    Buffer<MemberAddress> records;
+    Buffer<BlockMemberAddress> records;
     for (const NodeRun& run : sorted_runs) {
       records.assign(1, {run.peer, run.member_count});
       for (std::uint32_t node = run.get_member_end(); node < run.get_end(); ++node)
@@ -209,18 +209,19 @@ class RegionBuilder {
   explicit RegionBuilder(const RegionLayout& layout) : first_nodes_(layout.get_slice_count()) {}
 
   Bytes build_region(UnitExchange& exchange, std::uint32_t unit) {
-    std::vector<std::pair<SliceId, Buffer<MemberAddress>>> run_packets;
+    std::vector<std::pair<SliceId, Buffer<BlockMemberAddress>>> run_packets;
     std::vector<std::pair<SliceId, Buffer<EdgeRecord>>> edge_packets;
     exchange.take_packets(unit, [&](std::uint32_t key, Bytes records) {
       if (key % kPacketKindCount == kRunNodes) {
-        run_packets.emplace_back(key / kPacketKindCount, std::move(records).reinterpret_as<MemberAddress>());
+        run_packets.emplace_back(key / kPacketKindCount,
+                                 std::move(records).reinterpret_as<BlockMemberAddress>());
       } else {
         edge_packets.emplace_back(key / kPacketKindCount, std::move(records).reinterpret_as<EdgeRecord>());
       }
     });
     std::ranges::sort(run_packets, {}, [](const auto& packet) { return packet.first; });
     Buffer<NodeRun> runs;
-    Buffer<MemberAddress> outer_addresses;
+    Buffer<BlockMemberAddress> outer_addresses;
     std::uint32_t node_count = 0;
     for (const auto& [slice, records] : run_packets) {
       first_nodes_[slice] = node_count;

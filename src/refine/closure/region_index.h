@@ -28,7 +28,7 @@ inline const NodeRun& find_run(std::span<const NodeRun> runs, std::uint32_t peer
 }
 
 /// The node of a state in the region of which it is a member.
-struct MemberAddress {
+struct BlockMemberAddress {
   RegionId region;  ///< kNoRegion if there is none.
   std::uint32_t position;
 };
@@ -51,7 +51,7 @@ struct Region {
 
   std::span<const NodeRun> runs;
   Adjacency predecessors;
-  std::span<const MemberAddress> outer_addresses;  ///< In the order of the outer nodes.
+  std::span<const BlockMemberAddress> outer_addresses;  ///< In the order of the outer nodes.
 };
 
 /// The units of one rank.

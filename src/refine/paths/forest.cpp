@@ -2,7 +2,7 @@
 
 #include "refine/paths/follow_paths.h"
 #include "refine/paths/root_link.h"
-#include "refine/paths/spilled_buffers.h"
+#include "refine/spilled_arrays.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -73,7 +73,7 @@ void cut_cycles(const NodeLayout& layout, const PathLimits& limits, std::span<co
     is_gathered ? follow_gathered_paths(layout, indexes, open_links)
                 : follow_paths(layout, limits, open_links);
   };
-  run_with_spilled_buffers(
+  run_with_spilled_arrays(
       layout.get_shard(), limits.is_memory_short, [&] { finish_links(minimums); }, links);
   for (LocalIndex index{}; index < links.size(); ++index) {
     const StateId state = layout.get_node(index);
@@ -113,11 +113,11 @@ NestedPositions find_positions_separately(const Shard& shard, Buffer<StateId>& p
       return TreePosition{link.root, link.distance};
     });
   };
-  run_with_spilled_buffers(shard, limits.is_memory_short, find_outer_positions, parents);
+  run_with_spilled_arrays(shard, limits.is_memory_short, find_outer_positions, parents);
   Buffer<StateId> inner_parents(parents.size());
   for (std::size_t index = 0; index < parents.size(); ++index)
     inner_parents[index] = is_inner_root.test_bit(index) ? kNoState : parents[index];
-  run_with_spilled_buffers(
+  run_with_spilled_arrays(
       shard, limits.is_memory_short,
       [&] { positions.inner = find_tree_positions(shard, std::move(inner_parents), limits); }, parents,
       positions.outer);

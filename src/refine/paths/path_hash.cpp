@@ -1,7 +1,7 @@
 #include "refine/paths/path_hash.h"
 
 #include "refine/paths/follow_paths.h"
-#include "refine/paths/spilled_buffers.h"
+#include "refine/spilled_arrays.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
@@ -170,7 +170,7 @@ Buffer<std::uint64_t> PathHash::solve_nodes(TargetNodes& nodes, const PathLimits
     for (const HashLink& link : links) values.push_back(link.sum);
     links = {};
   };
-  run_with_spilled_buffers(shard_, spills, compute_values, states_.child_indexes);
+  run_with_spilled_arrays(shard_, spills, compute_values, states_.child_indexes);
   return values;
 }
 
@@ -185,7 +185,7 @@ Buffer<std::uint64_t> PathHash::fetch_values(const PathLimits& limits, bool spil
     nodes->run_with_spilled_requests(spills, [&] { node_values = solve_nodes(*nodes, limits, spills); });
     results = nodes->deliver_values<std::uint64_t>(node_values);
   };
-  run_with_spilled_buffers(shard_, spills, solve_requests, states_.blocks);
+  run_with_spilled_arrays(shard_, spills, solve_requests, states_.blocks);
   const auto visit_values = [&] {
     const std::uint64_t* value = node_values.data();
     for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
@@ -194,7 +194,7 @@ Buffer<std::uint64_t> PathHash::fetch_values(const PathLimits& limits, bool spil
     }
     node_values = {};
   };
-  run_with_spilled_buffers(shard_, spills, visit_values, results);
+  run_with_spilled_arrays(shard_, spills, visit_values, results);
   return results;
 }
 
@@ -211,7 +211,7 @@ Buffer<std::uint64_t> PathHash::compute_terms(const PathLimits& limits, ValueVis
     states_.child_indexes = {};
     terms = sum_lanes(std::move(values));
   };
-  run_with_spilled_buffers(shard_, spills, compute_spilled_terms, slot_child_indexes);
+  run_with_spilled_arrays(shard_, spills, compute_spilled_terms, slot_child_indexes);
   slot_child_indexes.swap(states_.child_indexes);
   return terms;
 }

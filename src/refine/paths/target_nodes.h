@@ -2,7 +2,7 @@
 
 #include "refine/paths/links.h"
 #include "refine/paths/ranked_bitmap.h"
-#include "refine/paths/spilled_buffers.h"
+#include "refine/spilled_arrays.h"
 #include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -57,9 +57,9 @@ class TargetNodes {
                                          [&](std::size_t bit) { visit(LocalIndex(bit - first)); });
   }
 
-  /// Calls `action()`, which must not call deliver_values. See run_with_spilled_buffers.
+  /// Calls `action()`, which must not call deliver_values. See run_with_spilled_arrays.
   void run_with_spilled_requests(bool is_memory_short, auto action) {
-    run_with_spilled_buffers(shard_, is_memory_short, action, owners_, received_nodes_);
+    run_with_spilled_arrays(shard_, is_memory_short, action, owners_, received_nodes_);
   }
 
   /// Collective: one exchange. `values` has an element for each node of this rank. Returns that of each

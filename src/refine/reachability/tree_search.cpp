@@ -12,8 +12,8 @@
 #include "base/pair_codec.h"
 #include "refine/paths/root_link.h"
 #include "refine/paths/saved_links.h"
-#include "refine/paths/spilled_buffers.h"
 #include "refine/recent_states.h"
+#include "refine/spilled_arrays.h"
 #include "shard/lookup.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -103,7 +103,7 @@ class TreeSearch {
         sweep_rows(std::exchange(is_selected, {}), /*is_first_pass=*/pass == 0);
       }
       if (pass == 0)
-        run_with_spilled_buffers(
+        run_with_spilled_arrays(
             shard_, is_memory_short_, [&] { find_edges_to_entries(); }, parents_);
       if (run_steps()) {
         visit_trees();
@@ -203,7 +203,7 @@ class TreeSearch {
   /// the state at which the search has entered it, or is unreachable.
   void follow_parents() {
     Buffer<SearchDepth> offers;
-    run_with_spilled_buffers(
+    run_with_spilled_arrays(
         shard_, is_memory_short_, [&] { offers = find_ancestor_offers(); }, positions_);
     for (LocalIndex index{}; index < offers.size(); ++index) {
       if (offers[index] != kUnvisitedDepth) accept_offer(index, offers[index]);
@@ -220,7 +220,7 @@ class TreeSearch {
                          ? RootLink{parents_[index], 1, state, 0, 0}
                          : RootLink{kNoState, 0, state, RootLink::kMaxPriority, depths_[index]};
     }
-    run_with_spilled_buffers(
+    run_with_spilled_arrays(
         shard_, is_memory_short_, [&] { follow_paths(NodeLayout(shard_), limits_, links); }, parents_,
         depths_);
     Buffer<SearchDepth> offers(links.size());

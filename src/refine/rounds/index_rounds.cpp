@@ -135,7 +135,7 @@ class IndexRounds {
   RoundResult split_at_owners(RoundKeys keys, SplitPlan plan, Piggyback& piggyback) {
     BlockSplit split(splitter_.scope, std::move(keys), plan, rounds_.get_next_block(), {}, piggyback);
     RoundResult result{split.get_totals(), {.member_counts = split.take_member_counts()}};
-    const auto record_changes = [&](std::span<const MemberUpdate> updates,
+    const auto record_changes = [&](std::span<const BlockMemberUpdate> updates,
                                     std::span<const ChildChange> changes) {
       rounds_.log.append_updates(updates);
       result.pending.changes.emplace_back(changes);

@@ -15,8 +15,9 @@ constexpr Position kEndPosition(UINT32_MAX);
 
 }  // namespace
 
-Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembership> members,
-                                                  const RoundKeys& keys, std::span<const BlockId> blocks) {
+Buffer<TouchedState> BlockMemberIndex::find_remainders(std::span<const BlockMembership> members,
+                                                       const RoundKeys& keys,
+                                                       std::span<const BlockId> blocks) {
   const bool is_list_durable = std::exchange(moved_count_, 0) * kMinMovedSpacing < members.size();
   if (blocks.empty()) return {};
   const std::size_t touched_count = keys.touched_count;
@@ -37,8 +38,8 @@ Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembershi
   return remainders;
 }
 
-Buffer<TouchedState> MemberIndex::scan_remainders(std::span<const BlockMembership> members,
-                                                  std::span<const BlockId> blocks) const {
+Buffer<TouchedState> BlockMemberIndex::scan_remainders(std::span<const BlockMembership> members,
+                                                       std::span<const BlockId> blocks) const {
   const unsigned filter_bits = std::min<unsigned>(get_bit_width(blocks.size()) + 4, 32);
   Bitmap filter(std::size_t{1} << filter_bits);
   absl::flat_hash_map<StateId, std::uint32_t> block_indexes(blocks.size());
@@ -67,8 +68,8 @@ Buffer<TouchedState> MemberIndex::scan_remainders(std::span<const BlockMembershi
   return remainders;
 }
 
-Buffer<TouchedState> MemberIndex::look_up_remainders(std::span<const BlockMembership> members,
-                                                     std::span<const BlockId> blocks) {
+Buffer<TouchedState> BlockMemberIndex::look_up_remainders(std::span<const BlockMembership> members,
+                                                          std::span<const BlockId> blocks) {
   sort_entries(members);
   // In ascending order, consecutive binary searches share their cache lines.
   Buffer<SortKey<BlockId, std::uint32_t>> indexed_blocks(blocks.size());
@@ -90,7 +91,7 @@ Buffer<TouchedState> MemberIndex::look_up_remainders(std::span<const BlockMember
   return remainders;
 }
 
-void MemberIndex::sort_entries(std::span<const BlockMembership> members) {
+void BlockMemberIndex::sort_entries(std::span<const BlockMembership> members) {
   if (entries_.empty()) {
     entries_.reserve(
         std::ranges::count_if(members,
@@ -107,8 +108,8 @@ void MemberIndex::sort_entries(std::span<const BlockMembership> members) {
 }
 
 /// The stale entries of `block` become end markers, which keep the list sorted and are not visited again.
-std::span<const MemberIndex::Entry> MemberIndex::find_entries(std::span<const BlockMembership> members,
-                                                              BlockId block) {
+std::span<const BlockMemberIndex::Entry> BlockMemberIndex::find_entries(
+    std::span<const BlockMembership> members, BlockId block) {
   const Entry end_marker(block, kEndPosition);
   Entry* kept = std::lower_bound(entries_.begin(), entries_.end(), Entry(block, Position{}));
   Entry* const first = kept;

@@ -29,9 +29,9 @@ struct BlockMembership {
 ///
 /// It uses a sorted list of the members, which is built on demand, and dropped when many states have moved
 /// since. While that happens often, a wide round scans the untouched states instead.
-class MemberIndex {
+class BlockMemberIndex {
  public:
-  explicit MemberIndex(std::size_t position_count) : is_touched_(position_count) {}
+  explicit BlockMemberIndex(std::size_t position_count) : is_touched_(position_count) {}
 
   /// Records that a state joined `block`, which can split. Requires that `block` is greater than all blocks
   /// at the last call of find_remainders.

@@ -134,7 +134,7 @@ void RankPartition::sort_by_state(std::span<TouchedState> states) const {
 /// Requires at most kUpdateGroupSize `states`, each with a new block or alone in its old one.
 void RankPartition::update_members(std::span<const TouchedState> states,
                                    std::span<const Assignment> assignments, ChangeVisitor visit) {
-  std::array<MemberUpdate, kUpdateGroupSize> updates;
+  std::array<BlockMemberUpdate, kUpdateGroupSize> updates;
   std::array<ChildChange, kUpdateGroupSize> changes;
   std::size_t update_count = 0;
   std::size_t change_count = 0;

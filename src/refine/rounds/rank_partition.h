@@ -15,7 +15,8 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 class RankPartition {
  public:
   /// Receives some of the effects of apply_assignments.
-  using ChangeVisitor = absl::FunctionRef<void(std::span<const MemberUpdate>, std::span<const ChildChange>)>;
+  using ChangeVisitor =
+      absl::FunctionRef<void(std::span<const BlockMemberUpdate>, std::span<const ChildChange>)>;
 
   /// Collective. Without `subscriptions`, which supply the in-degrees, every state has weighted size 1.
   RankPartition(const RefineContext& context, std::span<const EdgeIndex> indexes,
@@ -79,7 +80,7 @@ class RankPartition {
   Buffer<Position> chunk_positions_;  ///< The first position of each of Shard::chunks.
   IndexedBuffer<LocalIndex, std::uint16_t> position_offsets_;  ///< From the first position of the chunk.
   SplittableStates splittable_states_;
-  MemberIndex member_index_;
+  BlockMemberIndex member_index_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

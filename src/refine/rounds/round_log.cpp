@@ -55,7 +55,7 @@ class SectionReader {
   bool has_more() const { return unread_count_ != 0 || !sections_.get_remaining().empty(); }
 
   /// Sets `updates` to those of the next section, or passes its records to `recorder`.
-  void read_next(Buffer<MemberUpdate>& updates, CertificateRecorder& recorder) {
+  void read_next(Buffer<BlockMemberUpdate>& updates, CertificateRecorder& recorder) {
     if (sections_.get_remaining().empty()) {
       segment_ = {};
       segment_ = segments_.read_next();
@@ -75,7 +75,7 @@ class SectionReader {
 };
 
 /// A state's block only increases, and within one block its size class only decreases.
-void replay_update(StateBlock& member, const MemberUpdate& update) {
+void replay_update(StateBlock& member, const BlockMemberUpdate& update) {
   if (update.block > member.block) {
     member.parent_block = std::exchange(member.block, update.block);
     member.size_class = update.size_class;
@@ -88,8 +88,8 @@ void replay_update(StateBlock& member, const MemberUpdate& update) {
 
 }  // namespace
 
-void RoundLog::append_updates(std::span<const MemberUpdate> updates) {
-  for (const MemberUpdate& update : updates) digest_ += mix_bits(fold_pair(update.state, update.block));
+void RoundLog::append_updates(std::span<const BlockMemberUpdate> updates) {
+  for (const BlockMemberUpdate& update : updates) digest_ += mix_bits(fold_pair(update.state, update.block));
   if (!context_.shard.profile.is_resumable) return;
   updates_.append(updates);
   if (updates_.size() >= kSectionUpdateCount) encode_updates();
@@ -258,18 +258,18 @@ void replay_log(const RefineContext& context, Partition& partition, CertificateR
   SectionReader reader(shard.store, assign_segments(context),
                        kEncodedUpdateBytes * context.options.batch_record_count);
   for (bool has_more = true; has_more;) {
-    Outbox<MemberUpdate> outbox(shard.rank_count);
-    Buffer<MemberUpdate> updates;
+    Outbox<BlockMemberUpdate> outbox(shard.rank_count);
+    Buffer<BlockMemberUpdate> updates;
     for (std::size_t count = 0; reader.has_more() && count < context.options.batch_record_count;
          count += updates.size()) {
       reader.read_next(updates, recorder);
-      for (const MemberUpdate& update : updates)
+      for (const BlockMemberUpdate& update : updates)
         outbox[shard.placement.locate_state(update.state).rank].push_back(update);
     }
-    const Delivery<MemberUpdate> delivery =
+    const Delivery<BlockMemberUpdate> delivery =
         exchange_records(shard.communicator, outbox, {.summary = {reader.has_more() ? 1U : 0U}});
-    for (const Buffer<MemberUpdate>& message : delivery.messages) {
-      for (const MemberUpdate& update : message)
+    for (const Buffer<BlockMemberUpdate>& message : delivery.messages) {
+      for (const BlockMemberUpdate& update : message)
         replay_update(partition[shard.placement.locate_state(update.state).index], update);
     }
     has_more = sum_summaries(delivery.summaries, 0) != 0;

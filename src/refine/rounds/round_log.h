@@ -20,10 +20,10 @@ class RoundLog {
  public:
   explicit RoundLog(const RefineContext& context) : context_(context) {}
 
-  void append_updates(std::span<const MemberUpdate> updates);
+  void append_updates(std::span<const BlockMemberUpdate> updates);
 
   /// For `updates` that all ranks have. One of them logs them, so that a cut needs no exchange to regroup.
-  void append_shared_updates(std::span<const MemberUpdate> updates) {
+  void append_shared_updates(std::span<const BlockMemberUpdate> updates) {
     if (context_.shard.rank == mix_bits(cut_count_) % context_.shard.rank_count) append_updates(updates);
   }
 
@@ -73,7 +73,7 @@ class RoundLog {
   std::uint64_t cut_count_ = 0;
   std::uint64_t segment_count_ = 0;
   // Since the last cut. Updates move through the first three in order.
-  Buffer<MemberUpdate> updates_;
+  Buffer<BlockMemberUpdate> updates_;
   Bytes sections_;
   std::vector<std::future<SegmentRef>> writes_;
   std::uint64_t digest_ = 0;

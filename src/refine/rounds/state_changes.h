@@ -8,7 +8,7 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// For the log: a state got a new block, or learned that it is alone in its old one.
-struct MemberUpdate {
+struct BlockMemberUpdate {
   PackedId state;
   BlockId block;
   SizeClass size_class;

@@ -151,7 +151,7 @@ LocalCount SweepPartition::apply_split(KeyPages& keys, RoundLog& log) {
             std::tuple(states_.blocks.data(), states_.parent_blocks.data(), states_.flags.data(),
                        states_.child_indexes.data(), states_.source_radii.data());
         std::array<std::uint16_t, kUpdateGroupSize> affected_items;
-        std::array<MemberUpdate, kUpdateGroupSize> updates;
+        std::array<BlockMemberUpdate, kUpdateGroupSize> updates;
         LocalCount new_count = 0;
         // The outcome of a state is unpredictable, so these loops do not branch on it.
         for (std::size_t first = 0; first < states.size(); first += kUpdateGroupSize) {

@@ -135,7 +135,7 @@ Buffer<BlockId> TreeRound::find_uncached_blocks(const Requests& requests) const 
   Buffer<BlockId> blocks;
   for (const Buffer<Key>& keys : requests.keys) {
     for (const Key& key : keys) {
-      const BlockId block = partition_.get_layout().get_block(key.order);
+      const BlockId block = partition_.get_layout().get_block(key.sort_key);
       if (!cached_sizes_.contains(block)) blocks.push_back(block);
     }
   }
@@ -169,7 +169,7 @@ TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
     if (size > 1) cached_sizes_[next_block + assignment.get_block()] = size;
   };
   for (std::size_t index = 0; index < decisions.size(); ++index) {
-    const BlockId block = partition_.get_layout().get_block(groups.tallies[index].order);
+    const BlockId block = partition_.get_layout().get_block(groups.tallies[index].sort_key);
     const StateCount old_size = cached_sizes_.at(block);
     const auto [size, remainder_size, assignment] =
         numbering.number_block(old_size, {&groups.tallies[index], 1}, &decisions[index]);
@@ -196,7 +196,7 @@ TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
         pairs.push_back({next_block.add_offset(assignments[subblock].get_block()), state});
       } else if (!can_split(assignments[subblock].size_class)) {
         outcome.singletons.push_back(
-            {state, partition_.get_layout().get_block(groups.subblocks[subblock].order)});
+            {state, partition_.get_layout().get_block(groups.subblocks[subblock].sort_key)});
       }
     }
   });
@@ -217,7 +217,7 @@ void TreeRound::list_remainders(const RoundKeys& keys, Outcome& outcome) {
 PendingMessages TreeRound::apply_outcome(const Outcome& outcome) {
   Buffer<TouchedState> states;
   Buffer<Assignment> assignments;
-  Buffer<MemberUpdate> updates;
+  Buffer<BlockMemberUpdate> updates;
   const auto add_update = [&](Change change, SizeClass size_class, StateId child_index) {
     updates.push_back({change.state, change.block, size_class});
     if (shard_.placement.locate_state(change.state).rank != shard_.rank) return;

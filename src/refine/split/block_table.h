@@ -21,8 +21,8 @@ class BlockTable {
   const BlockLayout& get_layout() const { return layout_; }
 
   StateId& get_size(BlockId block) { return sizes_[layout_.locate_block(block).index]; }
-  /// Returns the index of the block `order` in get_sizes, if this rank owns it.
-  LocalIndex get_slot(BlockSortKey order) const { return layout_.get_slot(order, rank_); }
+  /// Returns the index of the block `sort_key` in get_sizes, if this rank owns it.
+  LocalIndex get_slot(BlockSortKey sort_key) const { return layout_.get_slot(sort_key, rank_); }
   std::span<const StateId> get_sizes() const { return sizes_; }
   std::span<StateId> get_sizes() { return sizes_; }
 

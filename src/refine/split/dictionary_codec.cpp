@@ -14,7 +14,7 @@ constexpr unsigned kMaxTableBits = 13;
 using Fingerprint = std::array<std::uint32_t, 3>;
 
 struct CodedKey {
-  PackedId order;
+  PackedId sort_key;
   PackedId weighted_size;
   std::uint32_t entry;
 };
@@ -36,7 +36,7 @@ Bytes encode_with_dictionary(const Buffer<Key>& keys) {
     for (std::size_t word = 0; word < fingerprint.size(); ++word)
       differing_bits |= dictionary[entry][word] ^ fingerprint[word];
     const bool is_known = differing_bits == 0;
-    coded[index] = {key.order, key.weighted_size, select_value(is_known, entry, 0U)};
+    coded[index] = {key.sort_key, key.weighted_size, select_value(is_known, entry, 0U)};
     entry = select_value(is_known, entry, entry_count);
     dictionary[entry_count] = fingerprint;
     entry_count += static_cast<std::uint32_t>(!is_known);
@@ -60,7 +60,7 @@ void decode_with_dictionary(ByteSpan encoded, Buffer<Key>& keys) {
     const std::uint32_t entry = select_value(key.entry == 0, entry_count, key.entry);
     if (entry > dictionary.size()) throw CorruptDataError("key refers to a missing fingerprint");
     const auto [high, low, tail] = dictionary[entry - 1];
-    keys[index] = {key.order, {high, low}, tail, key.weighted_size};
+    keys[index] = {key.sort_key, {high, low}, tail, key.weighted_size};
   }
 }
 

@@ -12,7 +12,7 @@ struct Key {
   /// The most bits of `tail` that KeyGrouper can sort by.
   static constexpr unsigned kMaxTailBits = kIdWidth == IdWidth::k64 ? 24 : 16;
 
-  PackedId order;                            ///< BlockLayout::get_order of the block.
+  PackedId sort_key;                         ///< BlockLayout::get_sort_key of the block.
   std::array<std::uint32_t, 2> fingerprint;  ///< Most significant word first.
   std::uint32_t tail;  ///< Further bits of the fingerprint. Odd in a heavy block, and 0 in a light one.
   PackedId weighted_size;

@@ -30,7 +30,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   };
 #pragma GCC unroll 4
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    hashes[index] = hash_to_slot(fold_pair(batch[index].fingerprint[0], batch[index].order), 32);
+    hashes[index] = hash_to_slot(fold_pair(batch[index].fingerprint[0], batch[index].sort_key), 32);
     __builtin_prefetch(&get_entry(index));
   }
 

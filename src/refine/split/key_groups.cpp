@@ -21,7 +21,7 @@ std::size_t count_keys(std::span<const Buffer<Key>> messages) {
 /// Ascends with the keys. With 64-bit IDs, it has the 40 bits of a block and only 24 of the fingerprint.
 std::uint64_t get_prefix(const Key& key) {
   constexpr unsigned kBlockBits = get_bit_width(kMaxStateCount - 1);
-  return std::uint64_t{key.order} << (64 - kBlockBits) | key.fingerprint[0] >> (kBlockBits - 32);
+  return std::uint64_t{key.sort_key} << (64 - kBlockBits) | key.fingerprint[0] >> (kBlockBits - 32);
 }
 
 /// Returns an interval that has the prefixes of most keys. The extremes would not do: the keys of a rank's
@@ -55,7 +55,7 @@ void sort_indexes(std::span<const IndexedKey> keys, std::uint64_t index_mask,
     const std::uint64_t last_words = pack_pair(key.fingerprint[1], key.tail);
     if (kWordsPerId == 1) return Uint128{get_prefix(key)} << 64 | last_words;
 
-    return (Uint128{key.order} << 64 | pack_pair(key.fingerprint[0], key.fingerprint[1]))
+    return (Uint128{key.sort_key} << 64 | pack_pair(key.fingerprint[0], key.fingerprint[1]))
                << Key::kMaxTailBits |
            key.tail;
   };
@@ -136,11 +136,11 @@ void append_subblocks(std::span<const IndexedKey> keys, KeyGroups& groups) {
     const bool is_same_subblock = key.has_same_subblock(*std::exchange(previous, &key));
     subblock += static_cast<std::uint32_t>(!is_same_subblock);
     // Until the tallies exist, this list has the first subblock of each block.
-    if (key.is_heavy() &&
-        (groups.heavy_tallies.empty() || groups.subblocks[groups.heavy_tallies.back()].order != key.order))
+    if (key.is_heavy() && (groups.heavy_tallies.empty() ||
+                           groups.subblocks[groups.heavy_tallies.back()].sort_key != key.sort_key))
       groups.heavy_tallies.push_back(subblock);
     size = select_value(is_same_subblock, size, 0U) + key.weighted_size;
-    groups.subblocks[subblock] = {key.order, size};
+    groups.subblocks[subblock] = {key.sort_key, size};
     groups.key_subblocks[index] = subblock;
   }
   groups.subblocks.resize(subblock + 1);
@@ -169,7 +169,7 @@ void remove_whole_blocks(Buffer<Key>& keys, const BlockTable& block_table, bool*
     const std::size_t count = std::min(slots.size(), rest.size());
     for (std::size_t index = 0; index < count; ++index) {
       slots[index] =
-          select_value<std::uint32_t>(rest[index].is_heavy(), 0, block_table.get_slot(rest[index].order));
+          select_value<std::uint32_t>(rest[index].is_heavy(), 0, block_table.get_slot(rest[index].sort_key));
       __builtin_prefetch(&sizes[slots[index]]);
     }
     for (std::size_t index = 0; index < count; ++index) {
@@ -211,14 +211,14 @@ Buffer<Tally> tally_subblocks(std::span<const Subblock> subblocks) {
   if (subblocks.empty()) return {};
   std::size_t block_count = 1;
   for (std::size_t index = 1; index < subblocks.size(); ++index)
-    block_count += static_cast<std::size_t>(subblocks[index].order != subblocks[index - 1].order);
+    block_count += static_cast<std::size_t>(subblocks[index].sort_key != subblocks[index - 1].sort_key);
   Buffer<Tally> tallies(block_count);
   std::size_t index = 0;
-  Tally tally{subblocks[0].order, 0, 0, 0};
+  Tally tally{subblocks[0].sort_key, 0, 0, 0};
   for (const Subblock subblock : subblocks) {
-    const StateId kept_bits = select_value(subblock.order == tally.order, ~StateId{0}, 0U);
+    const StateId kept_bits = select_value(subblock.sort_key == tally.sort_key, ~StateId{0}, 0U);
     index += 1 & ~kept_bits;
-    tally = {subblock.order, (tally.subblock_count & kept_bits) + 1,
+    tally = {subblock.sort_key, (tally.subblock_count & kept_bits) + 1,
              (tally.touched_size & kept_bits) + subblock.weighted_size,
              std::max(tally.largest_subblock_size & kept_bits, subblock.weighted_size)};
     tallies[index] = tally;
@@ -239,7 +239,7 @@ KeyGroups KeyGrouper::group_keys(std::vector<Buffer<Key>> messages, const BlockT
   groups.tallies = tally_subblocks(groups.subblocks);
   for (std::uint32_t& index : groups.heavy_tallies)
     index = narrow_cast(
-        std::ranges::lower_bound(groups.tallies, groups.subblocks[index].order, {}, &Tally::order) -
+        std::ranges::lower_bound(groups.tallies, groups.subblocks[index].sort_key, {}, &Tally::sort_key) -
         groups.tallies.begin());
   return groups;
 }

@@ -9,13 +9,13 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// The touched members of one block that have one fingerprint.
 struct Subblock {
-  BlockSortKey order;
+  BlockSortKey sort_key;
   StateCount weighted_size;
 };
 
 /// The subblocks of one block in one range of fingerprints. The sizes are weighted.
 struct Tally {
-  BlockSortKey order;
+  BlockSortKey sort_key;
   StateCount subblock_count;
   StateCount touched_size;
   StateCount largest_subblock_size;
@@ -32,8 +32,8 @@ struct KeyGroups {
 
   Buffer<std::uint32_t> key_counts;     ///< By source rank.
   Buffer<std::uint32_t> key_subblocks;  ///< For each key of the concatenated messages, its subblock.
-  Buffer<Subblock> subblocks;           ///< Ascending by order, then by fingerprint.
-  Buffer<Tally> tallies;                ///< One per block, ascending by order.
+  Buffer<Subblock> subblocks;           ///< Ascending by sort key, then by fingerprint.
+  Buffer<Tally> tallies;                ///< One per block, ascending by sort key.
   Buffer<std::uint32_t> heavy_tallies;  ///< The indexes of the tallies of heavy blocks, ascending.
   std::size_t omitted_block_count = 0;  ///< See KeyGrouper::group_keys.
 };

@@ -36,8 +36,8 @@ class RangeSlicer {
 };
 
 /// Many blocks may have the same fingerprints, so the receiver of the lowest ones varies.
-Rank get_first_receiver(BlockSortKey order, Rank rank_count) {
-  return std::uint64_t{hash_to_slot(order, 32)} * rank_count >> 32;
+Rank get_first_receiver(BlockSortKey sort_key, Rank rank_count) {
+  return std::uint64_t{hash_to_slot(sort_key, 32)} * rank_count >> 32;
 }
 
 /// Finds the message of a key: slice * rank count + receiver.
@@ -58,12 +58,12 @@ class KeyRouter {
     if (!first_values_.empty() && key.is_heavy()) {
       // The rotation gives each receiver a range in proportion to its own share.
       const std::uint32_t value =
-          key.fingerprint[0] + first_values_[get_first_receiver(key.order, rank_count_)];
+          key.fingerprint[0] + first_values_[get_first_receiver(key.sort_key, rank_count_)];
       const Rank receiver = shares_.find_owner(value, 32);
       return fingerprint_slicer_.find_slice(receiver, value) * rank_count_ + receiver;
     }
-    const Rank owner = layout_.get_order_owner(key.order);
-    return bucket_slicer_.find_slice(owner, layout_.get_order_bucket(key.order)) * rank_count_ + owner;
+    const Rank owner = layout_.get_sort_key_owner(key.sort_key);
+    return bucket_slicer_.find_slice(owner, layout_.get_sort_key_bucket(key.sort_key)) * rank_count_ + owner;
   }
 
  private:
@@ -93,13 +93,14 @@ Buffer<Key> sort_by_message(std::span<const Key> keys, std::span<std::uint32_t> 
 Buffer<Key> sort_by_message_and_block(std::span<const Key> keys, std::span<std::uint32_t> positions,
                                       std::size_t message_count, StateCount state_count) {
   const unsigned index_bits = get_bit_width(keys.size());
-  const unsigned order_bits = 64 - index_bits - get_bit_width(message_count);
-  const unsigned dropped_bit_count = std::max(get_bit_width(state_count), order_bits) - order_bits;
+  const unsigned sort_key_bits = 64 - index_bits - get_bit_width(message_count);
+  const unsigned dropped_bit_count = std::max(get_bit_width(state_count), sort_key_bits) - sort_key_bits;
   Buffer<std::uint64_t> words(keys.size());
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    words[index] = (std::uint64_t{positions[index]} << order_bits | keys[index].order >> dropped_bit_count)
-                       << index_bits |
-                   index;
+    words[index] =
+        (std::uint64_t{positions[index]} << sort_key_bits | keys[index].sort_key >> dropped_bit_count)
+            << index_bits |
+        index;
   }
   sort_keys(words);
   Buffer<Key> sorted(keys.size());
@@ -117,8 +118,8 @@ Buffer<Key> sort_by_message_and_block(std::span<const Key> keys, std::span<std::
 
 }  // namespace
 
-Rank get_receiver_range(BlockSortKey order, Rank receiver, Rank rank_count) {
-  return (receiver + rank_count - get_first_receiver(order, rank_count)) % rank_count;
+Rank get_receiver_range(BlockSortKey sort_key, Rank receiver, Rank rank_count) {
+  return (receiver + rank_count - get_first_receiver(sort_key, rank_count)) % rank_count;
 }
 
 KeyRoutes::KeyRoutes(const SplitScope& scope, KeyRouting routing, std::span<KeyPage> pages, bool frees_keys)

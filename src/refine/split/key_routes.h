@@ -18,8 +18,8 @@ struct KeyRouting {
   std::uint32_t slice_count = 1;
 };
 
-/// Returns how many ranks receive lower fingerprints of the spread block `order` than `receiver` does.
-Rank get_receiver_range(BlockSortKey order, Rank receiver, Rank rank_count);
+/// Returns how many ranks receive lower fingerprints of the spread block `sort_key` than `receiver` does.
+Rank get_receiver_range(BlockSortKey sort_key, Rank receiver, Rank rank_count);
 
 /// Where the keys of one rank were sent.
 class KeyRoutes {

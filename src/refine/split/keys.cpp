@@ -54,10 +54,10 @@ void KeyCollector::close_page() {
   keys_.key_count += keys.size();
   keys_.touched_count += touched_states_.size();
   const BlockOrder block_order = layout_;
-  for (Key& key : keys) key.order = block_order.get_order(BlockId(key.order));
+  for (Key& key : keys) key.sort_key = block_order.get_sort_key(BlockId(key.sort_key));
   if (heavy_key_counts_.size() > 1) {
     for (const Key& key : keys)
-      heavy_key_counts_[layout_.get_order_owner(key.order)] += key.is_heavy() ? 1 : 0;
+      heavy_key_counts_[layout_.get_sort_key_owner(key.sort_key)] += key.is_heavy() ? 1 : 0;
   }
   previous_page_state_count_ = touched_states_.size();
   touched_states_.shrink_to_fit();

@@ -56,7 +56,7 @@ class KeyCollector {
       const KeyMember member = get_member(states[index].position);
       const std::uint64_t leading_words = std::rotl(states[index].high, 32);
       Key& key = keys[index];
-      key.order = member.block;  // Most keys are duplicates, so only close_page computes the order.
+      key.sort_key = member.block;  // Most keys are duplicates, so only close_page computes the sort key.
       std::memcpy(key.fingerprint.data(), &leading_words, sizeof leading_words);
       key.tail = select_value(member.is_heavy, states[index].low >> dropped_bit_count | 1, 0U);
       key.weighted_size = member.weighted_size;

@@ -22,8 +22,8 @@ Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const Num
   StateCount numbered_count = 0;  // In this tally, as is the following.
   StateCount retained_count = 0;
   for (std::size_t index = 0; index < subblocks.size(); ++index) {
-    const auto [order, size] = subblocks[index];
-    const bool is_first = order != subblocks[std::max<std::size_t>(index, 1) - 1].order;
+    const auto [sort_key, size] = subblocks[index];
+    const bool is_first = sort_key != subblocks[std::max<std::size_t>(index, 1) - 1].sort_key;
     tally += static_cast<std::size_t>(is_first);
     const NumberingDecision decision = decisions[tally];
     retained_count = select_value<StateCount>(is_first, 0, retained_count);

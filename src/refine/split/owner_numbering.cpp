@@ -21,25 +21,25 @@ class SpreadTallies {
     Outbox<Tally> outbox(rank_count);
     for (const StoredGroups& slice : slices) {
       for (const Tally& tally : slice.heavy_tallies)
-        outbox[scope.block_table.get_layout().get_order_owner(tally.order)].push_back(tally);
+        outbox[scope.block_table.get_layout().get_sort_key_owner(tally.sort_key)].push_back(tally);
     }
     const Outbox<Tally> messages = exchange_records(scope.shard.communicator, outbox).messages;
     for (Rank source = 0; source < rank_count; ++source) {
       NumberingDecision* decision = decisions_.emplace_back(messages[source].size()).data();
       for (const Tally& tally : messages[source])
-        entries_.push_back({tally, get_receiver_range(tally.order, source, rank_count), decision++});
+        entries_.push_back({tally, get_receiver_range(tally.sort_key, source, rank_count), decision++});
     }
     // Stable, because the slices of one range arrive in ascending order.
     std::ranges::stable_sort(entries_, {},
-                             [](const Entry& entry) { return SortKey(entry.tally.order, entry.range); });
+                             [](const Entry& entry) { return SortKey(entry.tally.sort_key, entry.range); });
   }
 
-  /// Calls `number_block(tallies, decisions)` for each remaining block before `end_order`.
-  void number_blocks(std::uint64_t end_order, auto number_block) {
-    while (next_entry_ < entries_.size() && entries_[next_entry_].tally.order < end_order) {
+  /// Calls `number_block(tallies, decisions)` for each remaining block before `end_sort_key`.
+  void number_blocks(std::uint64_t end_sort_key, auto number_block) {
+    while (next_entry_ < entries_.size() && entries_[next_entry_].tally.sort_key < end_sort_key) {
       const Entry* first = &entries_[next_entry_];
       Buffer<Tally> tallies;
-      for (; next_entry_ < entries_.size() && entries_[next_entry_].tally.order == first->tally.order;
+      for (; next_entry_ < entries_.size() && entries_[next_entry_].tally.sort_key == first->tally.sort_key;
            ++next_entry_)
         tallies.push_back(entries_[next_entry_].tally);
       Buffer<NumberingDecision> decisions(tallies.size());
@@ -59,7 +59,7 @@ class SpreadTallies {
     Buffer<std::size_t> cursors(first_offsets.size(), 0);
     for (StoredGroups& slice : slices) {
       for (const Tally& tally : slice.heavy_tallies) {
-        const Rank owner = scope.block_table.get_layout().get_order_owner(tally.order);
+        const Rank owner = scope.block_table.get_layout().get_sort_key_owner(tally.sort_key);
         NumberingDecision decision = delivery.messages[owner][cursors[owner]++];
         decision.base += first_offsets[owner] - first_offsets[scope.shard.rank];
         slice.spread_decisions.push_back(decision);
@@ -114,10 +114,10 @@ OwnerNumbering number_owned_blocks(const SplitScope& scope, std::span<StoredGrou
     size = outcome.retained_size;
     if (!outcome.remainder_assignment.has_new_block()) return;
     result.remainder_moves.push_back(
-        {{layout.get_block(tallies[0].order), outcome.remainder_assignment}, outcome.remainder_size});
+        {{layout.get_block(tallies[0].sort_key), outcome.remainder_assignment}, outcome.remainder_size});
   };
   const auto number_spread_block = [&](std::span<const Tally> tallies, NumberingDecision* decisions) {
-    number_block(sizes[layout.get_slot(tallies[0].order, rank)], tallies, decisions);
+    number_block(sizes[layout.get_slot(tallies[0].sort_key, rank)], tallies, decisions);
   };
   SpreadTallies spread_tallies = is_spread ? SpreadTallies(scope, slices) : SpreadTallies();
   Buffer<Tally> storage;
@@ -127,7 +127,7 @@ OwnerNumbering number_owned_blocks(const SplitScope& scope, std::span<StoredGrou
     // The slot of a spread block may be that of another owner. It is only prefetched.
     Buffer<std::uint32_t> slots(tallies.size() + kPrefetchDistance, 0);
     std::ranges::transform(tallies, slots.begin(), [&](const Tally& tally) {
-      return std::min<std::size_t>(layout.get_slot(tally.order, rank), sizes.size());
+      return std::min<std::size_t>(layout.get_slot(tally.sort_key, rank), sizes.size());
     });
     const std::uint32_t* next_spread = is_spread ? slice.heavy_indexes.begin() : slice.heavy_indexes.end();
     for (std::size_t index = 0; index < tallies.size(); ++index) {
@@ -137,7 +137,7 @@ OwnerNumbering number_owned_blocks(const SplitScope& scope, std::span<StoredGrou
         continue;
       }
       __builtin_prefetch(sizes.data() + slots[index + kPrefetchDistance], 1);
-      spread_tallies.number_blocks(tallies[index].order, number_spread_block);
+      spread_tallies.number_blocks(tallies[index].sort_key, number_spread_block);
       number_block(sizes[slots[index]], tallies.subspan(index, 1), &decisions[index]);
     }
     slice.decisions = scope.store.store_values(std::move(decisions));

@@ -128,7 +128,8 @@ void KeyPages::find_streams(std::span<const SweepKey> keys) {
     const SweepKey& key = keys[index];
     const std::uint64_t hash = mix_bits(select_value<std::uint64_t>(
         key.is_heavy(), key.fingerprint + (key.block >> kHeavyRunBits), key.block >> kLightRunBits));
-    const std::uint32_t bucket = block_order.get_order_bucket(block_order.get_order(BlockId(key.block)));
+    const std::uint32_t bucket =
+        block_order.get_sort_key_bucket(block_order.get_sort_key(BlockId(key.block)));
     const Rank receiver = shares.find_owner(
         select_value<std::uint64_t>(key.is_heavy(), get_high(hash),
                                     std::uint64_t{bucket} << (32 - block_order.get_bucket_bits())),
@@ -170,7 +171,7 @@ KeyPages::PageSlice KeyPages::encode_slice(const Page& page, std::uint32_t slice
       }
       if (!section_[0].is_heavy()) {
         const BlockSlots slots = layout_.get_slots(receiver);
-        for (SweepKey& key : section_) key.block = slots.get_slot(slots.get_order(BlockId(key.block)));
+        for (SweepKey& key : section_) key.block = slots.get_slot(slots.get_sort_key(BlockId(key.block)));
       }
       codec_.append_keys(sections, receiver, section_, values_);
     });

@@ -63,7 +63,7 @@ class SignatureCheck {
 
  private:
   /// A state of the window as a subblock of `split`. Its `child_count` is 0 if the state is a child.
-  struct Subblock {
+  struct SplitRow {
     std::uint32_t row_index;
     SplitCount split;
   };
@@ -105,7 +105,7 @@ class SignatureCheck {
         subblocks_.push_back({index, {forest_.nodes[state.parent_index].block, state.birth - 1, 0}});
       const std::size_t first_split = split_offsets_[row];
       append_elements<2>(split_offsets_[row + 1] - first_split, subblocks_, [&](std::size_t offset) {
-        return Subblock{index, splits[std::min(first_split + offset, last_split)]};
+        return SplitRow{index, splits[std::min(first_split + offset, last_split)]};
       });
     }
     queries_.resize(subblocks_.size());
@@ -120,7 +120,7 @@ class SignatureCheck {
   }
 
   /// Adds what all subblocks of its split must share to its multiset, and returns what must differ.
-  [[gnu::always_inline]] KeyWords add_subblock(const RowWindow<NodeHandle>& window, const Subblock& subblock,
+  [[gnu::always_inline]] KeyWords add_subblock(const RowWindow<NodeHandle>& window, const SplitRow& subblock,
                                                const BlockHashes& blocks) {
     const auto [parent, round, child_count] = subblock.split;
     const LinearHash label = hasher_.hash_label(window.steps[subblock.row_index].label);
@@ -148,7 +148,7 @@ class SignatureCheck {
   // Of the current window.
   Buffer<NodeHandle> prefetched_nodes_;
   Buffer<OpenState> open_states_;
-  Buffer<Subblock> subblocks_;
+  Buffer<SplitRow> subblocks_;
   Buffer<BlockQuery> queries_;
   Buffer<BlockHashes> block_hashes_;
   Buffer<KeyWords> key_words_;

@@ -1,4 +1,4 @@
-#include "interchange/att_companion.h"
+#include "interchange/att_sidecar.h"
 
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
@@ -9,18 +9,18 @@
 #include "base/file.h"
 #include "base/numbers.h"
 #include "base/symbolic_links.h"
-#include "interchange/companion_search.h"
-#include "interchange/companion_tables.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/line_reader.h"
+#include "interchange/sidecar_search.h"
+#include "interchange/sidecar_tables.h"
 #include "interchange/symbol_table.h"
 
 namespace dfamin {
 namespace {
 
-TextOptions read_companion_table(const std::string& path, AttDialect dialect) {
+TextOptions read_sidecar_table(const std::string& path, AttDialect dialect) {
   std::vector<TextOptions> tables;
-  for (const std::string& table_path : find_companions(path, CompanionKind::kSymbolTable)) {
+  for (const std::string& table_path : find_sidecars(path, SidecarKind::kSymbolTable)) {
     tables.push_back(read_symbol_table(table_path, dialect));
     if (tables.back().symbol_names != tables[0].symbol_names)
       throw InvalidInputError("its symbol tables differ");
@@ -31,11 +31,11 @@ TextOptions read_companion_table(const std::string& path, AttDialect dialect) {
 
 /// Returns the tables that belong to `path`, or all that may if that is ambiguous.
 std::vector<std::string> list_possible_tables(const std::string& path) try {
-  return find_companions(path, CompanionKind::kSymbolTable);
+  return find_sidecars(path, SidecarKind::kSymbolTable);
 } catch (const InvalidInputError&) {
   std::vector<std::string> table_paths;
   for (const std::filesystem::path& name : follow_links(path)) {
-    std::ranges::copy_if(list_candidate_paths(name, CompanionKind::kSymbolTable),
+    std::ranges::copy_if(list_candidate_paths(name, SidecarKind::kSymbolTable),
                          std::back_inserter(table_paths), has_directory_entry);
   }
   return table_paths;
@@ -73,11 +73,11 @@ bool is_replaceable(const std::string& table_path, const SymbolNames& names, Att
 
 }  // namespace
 
-AttAcceptor read_att_with_companion(const std::string& path, const TextOptions& options) {
+AttAcceptor read_att_with_sidecar(const std::string& path, const TextOptions& options) {
   TextOptions table;
   std::string table_error;
   try {
-    if (options.symbol_names.empty()) table = read_companion_table(path, options.dialect);
+    if (options.symbol_names.empty()) table = read_sidecar_table(path, options.dialect);
   } catch (const InvalidInputError& error) {
     if (has_placeholder(path)) throw;
     table_error = error.what();

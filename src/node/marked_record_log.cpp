@@ -1,0 +1,100 @@
+#include "node/marked_record_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/machine.h"
+#include "etcd/supervisor/identity_marker.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::chrono::seconds kWriteInterval{5};
+
+/// Does not fall while the records of a new generation have yet to follow its member list.
+Revision get_store_revision(const RecordSet& records) {
+  return std::max(records.get_latest_revision(),
+                  records.get_members().generation.counter * kRevisionsPerGeneration);
+}
+
+}  // namespace
+
+MarkedRecordLog::MarkedRecordLog(const NodeConfig& config, RecordLog& log)
+    : files_(config),
+      no_disk_rollback_(config.no_disk_rollback),
+      log_(log),
+      task_("marking the record store", kWriteInterval, [this] { write_marker(); }) {}
+
+MarkedRecordLog::~MarkedRecordLog() { write_marker(); }
+
+StoreContent MarkedRecordLog::load_content() {
+  StoreContent content = log_.load_content();
+  inspect_marker(content);
+  const std::scoped_lock lock(write_mutex_, mutex_);
+  written_marker_ = marker_ = {content.state, get_store_revision(content.records)};
+  has_marker_file_ = content.state.is_admitted();
+  return content;
+}
+
+void MarkedRecordLog::save_content(const StoreContent& content, const RecordChanges& changes) {
+  log_.save_content(content, changes);
+  update_marker(content);
+}
+
+void MarkedRecordLog::rewrite_content(const StoreContent& content) {
+  log_.rewrite_content(content);
+  update_marker(content);
+}
+
+void MarkedRecordLog::inspect_marker(StoreContent& content) const {
+  StoreState& state = content.state;
+  const std::optional<nlohmann::json> recorded = read_state_file(files_.store_marker_identity);
+  if (!recorded || recorded->value("identity", nlohmann::json()) != get_file_identity(files_.store_marker) ||
+      recorded->value("revision", Revision{0}) > get_store_revision(content.records) ||
+      recorded->value("promise", Generation{}) > state.promise) {
+    std::error_code error;  // A node with a failing disk must start too.
+    std::filesystem::remove(files_.store_marker_identity, error);
+    state.disk = DiskState::kReplaced;
+    return;
+  }
+  state.disk = recorded->value("disk", DiskState::kIntact);
+  if (no_disk_rollback_ || recorded->value("boot_id", "") == get_boot_id()) {
+    state.admitting_generation = recorded->value("admitting_generation", Generation{});
+  } else {
+    state.disk = std::min(state.disk, DiskState::kRebooted);
+  }
+  if (no_disk_rollback_ && state.disk == DiskState::kRebooted) state.disk = DiskState::kIntact;
+}
+
+/// Only a change of the state is written at once, so that most publications wait for no further sync.
+void MarkedRecordLog::update_marker(const StoreContent& content) {
+  std::unique_lock lock(mutex_);
+  const Marker previous = std::exchange(marker_, {content.state, get_store_revision(content.records)});
+  const bool is_due = previous.state != marker_.state || previous.revision > marker_.revision;
+  lock.unlock();
+  if (is_due) write_marker();
+}
+
+void MarkedRecordLog::write_marker() try {
+  const std::lock_guard write_lock(write_mutex_);
+  std::unique_lock lock(mutex_);
+  const Marker marker = marker_;
+  lock.unlock();
+  if (marker == written_marker_ || (marker.state == written_marker_.state && !has_marker_file_)) return;
+  if (!has_marker_file_) {
+    create_private_directory(files_.store_marker.parent_path());
+    write_file_atomically(files_.store_marker, "", kPrivateFileMode);
+    has_marker_file_ = true;
+  }
+  write_state_file(files_.store_marker_identity,
+                   {{"identity", get_file_identity(files_.store_marker)},
+                    {"boot_id", get_boot_id()},
+                    {"revision", marker.revision},
+                    {"promise", marker.state.promise},
+                    {"disk", marker.state.disk},
+                    {"admitting_generation", marker.state.admitting_generation}});
+  written_marker_ = marker;
+} catch (const std::exception& error) {
+  spdlog::warn("cannot write the identity marker of the record store: {}", error.what());
+}
+
+}  // namespace dfamin

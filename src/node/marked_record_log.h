@@ -1,0 +1,46 @@
+// Local evidence that a node's record store is the one that it last wrote, by the method of
+// identity_marker.h. An incremental restore keeps the unchanged marker, so the store's revision and promise
+// are recorded with it.
+#pragma once
+
+#include "base/periodic_task.h"
+#include "config/node_files.h"
+#include "records/record_store.h"
+
+namespace dfamin {
+
+/// Adds StoreState::disk and StoreState::admitting_generation to another log. A failure to write the marker
+/// is no error: the earlier marker claims less.
+class MarkedRecordLog : public RecordLog {
+ public:
+  MarkedRecordLog(const NodeConfig& config, RecordLog& log);
+  ~MarkedRecordLog() override;
+
+  StoreContent load_content() override;
+  void save_content(const StoreContent& content, const RecordChanges& changes) override;
+  void rewrite_content(const StoreContent& content) override;
+
+ private:
+  struct Marker {
+    StoreState state;
+    Revision revision = 0;
+
+    bool operator==(const Marker&) const = default;
+  };
+
+  void inspect_marker(StoreContent& content) const;
+  void update_marker(const StoreContent& content);
+  void write_marker();
+
+  const NodeFiles files_;
+  const bool no_disk_rollback_;
+  RecordLog& log_;
+  std::mutex mutex_;  // Guards `marker_`.
+  Marker marker_;
+  std::mutex write_mutex_;  // Guards the next two members, and the files.
+  Marker written_marker_;
+  bool has_marker_file_ = false;
+  PeriodicTask task_;
+};
+
+}  // namespace dfamin
