@@ -11,7 +11,7 @@ nodes and uploads, not on the size of the input. So the smallest test is 400 nod
 
 ## Result
 
-docs/performance.md has the table. The machines were held for 18 minutes, or 60 core-hours.
+docs/performance.md has the table.
 
 - **Leases.** None was lost in either upload. But 0.4.0 lost none here either, so the run does not reproduce its failure, which had parts ten times as large.
   It shows the cause: 0.4.0's first upload ended after 15.7 and 13.6 s, the new one's after 2.8 and 4.6 s. In the first new run, 36 uploads started 10 s after the others.

@@ -35,7 +35,7 @@ The default failure timeout could then return from nodes / 50 to nodes / 100 sec
 completed in 490 s.
 
 ## What the relay broke
-A review found five defects in these changes. Each now has a test.
+A review by a model found five defects in these changes. Each now has a test.
 
 1. **A wrong answer.** Reading only the neighboring parts left a window in which two different inputs were both accepted under
    one name, in 11 of 150 tries. The transaction now compares the whole key range that was read.

@@ -75,7 +75,7 @@ The worst cases, as the median and range in seconds:
 ## A series under less load
 
 The candidate is `148bc98`, with all three baselines in one rotation, three runs each, and the new seed 70419. An otherwise idle machine of 32 cores ran
-8 comparisons or 4 clusters at once. All digests were equal. [benchmarks.md](../docs/design/benchmarks.md#current-ratios) has the ratios of each group.
+8 comparisons or 4 clusters at once. All digests were equal. [The last section](#release-030-against-010-and-020) has the ratios of each group.
 
 **Two of 54 rule sets exceed 1.2, and one of 30 other inputs exceeds 1.5.**
 
@@ -94,3 +94,22 @@ The candidate is `148bc98`, with all three baselines in one rotation, three runs
 - Against the releases alone, the generated rule sets take 0.83 of the time of 0.1.0 and 0.72 of that of 0.2.0 on one thread, as geometric means. The public ones take 0.96 and 0.76.
 - For lack of time, the series has no inputs of 8.8 million states, so their sharded case stays unresolved. It also lacks depth-first numberings, three products,
   and, on the cluster, the public rule sets and sharded rules B.
+
+## Release 0.3.0 against 0.1.0 and 0.2.0
+
+A cell is the worst ratio of release 0.3.0's time to the baseline's, and then the geometric mean; below 1, 0.3.0 is faster.
+The baseline is the faster of the named release and of 0.3.0 with `--jumps off`. Times are medians of three runs.
+
+| mode | inputs | count | 0.1.0 | 0.2.0 |
+| --- | --- | ---: | ---: | ---: |
+| one thread | generated rule sets, 0.3 and 1.5 million states | 12 | 1.03, 0.97 | 1.03, 0.97 |
+| | compiled public rule sets | 32 | 1.25, 1.02 | 1.22, 0.97 |
+| | their products | 5 | 1.07, 1.01 | 1.07, 1.00 |
+| | skewed, random and deep, 0.4 million | 26 | 1.60, 1.01 | 1.53, 1.09 |
+| 4 local nodes | generated rule sets, 1 million | 5 | 1.11, 1.01 | 1.08, 1.01 |
+| | skewed and deep, 0.4 million | 4 | 1.11, 0.42 | 1.20, 1.00 |
+
+- The generated inputs have seed 70419. They come from `dfamin generate` and from two independent generators, which are not part of this project.
+- The numberings are native and sharded; the products and the last row are native only.
+- The machine is virtual, with 32 AMD EPYC cores, and ran only 8 comparisons or 4 clusters at a time. **One binary running the same rounds twice gave ratios of
+  0.74 to 1.22 there,** so trust the means more than the worst ratios.

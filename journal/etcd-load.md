@@ -51,3 +51,14 @@ The changes of one row were not timed apart. The final figures are in [the manua
 
 Without retained jobs, the lead over 0.3.0 is within the noise. Still to gain: a publication reads nine keys a job, and each change
 copies the whole mirror on every node.
+
+## Against 0.3.0
+
+`bench/control_load.py NEW OLD` on five local nodes, which shared four cores of a busy machine with the clients. Each cell has the median
+and the range of three alternating runs. The Raft entries include publications and background work. No node lost its lease.
+
+| workload | seconds | seconds, 0.3.0 | Raft entries | Raft entries, 0.3.0 |
+| --- | --- | --- | --- | --- |
+| 400 simultaneous uploads of one part | 9.5 (8.8-10.6) | 13.8 (10.5-16.6) | 531 (514-544) | 3,107 (3,066-3,455) |
+| 150 clients in `submit --wait`, 1,000 states each | 18.5 (17.5-23.3) | 19.6 (19.4-24.3) | 1,630 (1,599-1,685) | 3,651 (3,568-3,795) |
+| the same beside 1,000 complete jobs | 24.0 (21.6-29.4) | 32.0 (24.7-34.7) | 1,663 (1,658-1,696) | 4,504 (4,114-4,659) |

@@ -36,5 +36,5 @@ record itself, and a cluster of ten nodes with two absent is ready within 4 s.
 
 ## etcd versions
 
-The 75 tests of membership and disk loss pass on 3.4.16 (conda-forge), and on 3.4.23, 3.5.16 and 3.5.30 (Debian). Neither distribution offered 3.6 or 3.7.
+The 75 tests of membership and disk loss pass on 3.4.16, 3.4.23, 3.5.16 and 3.5.30. 3.6 and 3.7 were not tested.
 Their name for the option that skips the check of a peer's address is therefore tested only against a mock.

@@ -38,7 +38,7 @@ The load reports were four Raft writes a second. Without them, nine idle members
 already asked every node for its storage status, so that reply now carries the load too. Admission uses it as well: on 400 local
 nodes a small `submit` took 0.25 to 0.49 s, against 0.29 to 0.39 s before. Their start lost no lease, against 19; one run each.
 
-A review found that writes should not count towards the mean: a slow disk would delay a renewal's move to another member until the
+A review by a model found that writes should not count towards the mean: a slow disk would delay a renewal's move to another member until the
 lease was lost. With only the other calls, three more runs lost 0, 5 and 0 leases. A run without growing timeouts beside them lost 2,
 so on that quieter machine their gain did not show.
 

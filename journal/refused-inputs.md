@@ -3,7 +3,7 @@
 ## Problem
 
 A script that used one job name every night got the first night's automaton on the second. The uploads exited with 2,
-but on their own machines. `submit` found a complete job, and `download` fetched it. A review found this by running the
+but on their own machines. `submit` found a complete job, and `download` fetched it. A review by a model found this by running the
 first recipe of the manual twice.
 
 ## Options

@@ -56,7 +56,7 @@ Real nodes ran side by side on four cores of one machine, at a load average abov
 a paused running, a queued and an uploaded job, and a new job after each replacement. All results had the right digest, and the cluster became `fully_redundant`.
 
 ```sh
-DFAMIN_FAILURE_TIMEOUT_SECONDS=4 DFAMIN_REPLACED_NODE_COUNTS=3,5,12,31 python3 -m pytest tests/integration/test_replacement.py -k turn
+DFAMIN_FAILURE_TIMEOUT_SECONDS=4 DFAMIN_REPLACED_NODE_COUNTS=3,5,12,31 python3 -m pytest tests/integration/storage/test_replacement.py -k turn
 ```
 
 | nodes | 3 | 5 | 12 | 31 |

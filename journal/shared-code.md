@@ -2,7 +2,7 @@
 
 ## Problem
 
-A review planted two faults. With two keys swapped in `LookupPlan`, a cluster completed a result that was not equivalent: the writer of the
+A reviewer, which is a model, planted two faults. With two keys swapped in `LookupPlan`, a cluster completed a result that was not equivalent: the writer of the
 output and the verifier mapped the same target to the same wrong state. With one wrong target in `unpack_table`, `minimize` wrote a wrong file: the
 verifier compared packed rows, and took its digest from the same expansion as the writer.
 

@@ -255,3 +255,62 @@ These gained nothing beyond the noise:
 - Index partitions of one chunk, or a slot for each target at half the density, for faster lookups on 16 threads.
 
 Not built: writing the output through a mapping from several threads. It would help only where the sync is free.
+
+## Release 0.3.0 against the peer
+
+Times are wall times of whole processes, verification included, with files in `/dev/shm`: the median and range of three alternating
+runs with equal digests. The machine is virtual, with 32 AMD EPYC cores on a shared host, and ran four one-thread processes at a time.
+Generated inputs have seed 77. "Bytes" is the highest peak resident size, per input state.
+
+### Speedup over the peer
+
+The geometric mean and the lowest value of the inputs in the next two sections:
+
+| inputs | 1 thread | lowest | 16 threads | lowest |
+| --- | ---: | ---: | ---: | ---: |
+| 16 compiled rule sets | 1.82 | 1.33 | 6.1 | 2.2 |
+| 5 generated rule sets | 2.09 | 1.71 | 12.2 | 10.2 |
+| all 21 rule sets | 1.88 | 1.33 | 7.2 | 2.2 |
+| the 11 of them with over 500,000 states | 1.98 | 1.41 | 10.5 | 7.8 |
+| 7 other generated inputs | 1.87 | 0.82 | 10.4 | 4.5 |
+
+### Compiled public rule sets
+
+| input, states | peer, ms | 1 thread, ms | speedup | bytes | 16 threads, ms | speedup | bytes |
+| --- | --- | --- | ---: | ---: | --- | ---: | ---: |
+| ET Open mixed, 2.2M | 7703 (7669-7769) | 3116 (3112-3279) | 2.47 | 136 | 555 (518-558) | 13.9 | 176 |
+| Snort bounded repeats, 2.4M | 3183 (3108-3384) | 1552 (1539-1776) | 2.05 | 104 | 398 (381-412) | 8.0 | 153 |
+| ET Open bounded repeats, 896k | 1909 (1862-1964) | 895 (886-932) | 2.13 | 142 | 223 (208-224) | 8.6 | 245 |
+| ET Open dot-star, 725k | 1433 (1414-1539) | 744 (707-808) | 1.93 | 172 | 138 (136-141) | 10.4 | 269 |
+| Snort dot-star, 736k | 1550 (1507-1575) | 1102 (1096-1153) | 1.41 | 213 | 197 (191-199) | 7.9 | 322 |
+| ET Open mixed, 619k | 1462 (1453-1472) | 908 (901-932) | 1.61 | 173 | 188 (181-198) | 7.8 | 301 |
+| Snort mixed, 452k | 986 (981-988) | 468 (459-484) | 2.11 | 162 | 155 (152-159) | 6.4 | 339 |
+| L7-filter, 368k | 778 (757-805) | 386 (371-412) | 2.02 | 211 | 93 (77-94) | 8.4 | 440 |
+| ET Open exploit kits, 354k | 985 (973-1002) | 554 (551-578) | 1.78 | 213 | 118 (111-118) | 8.3 | 439 |
+| YARA strings, 344k | 1016 (934-1032) | 507 (493-598) | 2.00 | 207 | 117 (114-124) | 8.7 | 478 |
+| ET Open contents, 270k | 711 (658-720) | 420 (399-421) | 1.69 | 233 | 112 (107-115) | 6.3 | 608 |
+| Zeek protocols, 149k | 300 (298-303) | 129 (119-142) | 2.33 | 254 | 67 (66-69) | 4.5 | 677 |
+| ET Open web injection, 105k | 157 (156-160) | 83 (83-86) | 1.89 | 340 | 41 (35-46) | 3.8 | 633 |
+| Zeek long offset, 65k | 140 (129-159) | 96 (81-101) | 1.46 | 459 | 52 (51-59) | 2.7 | 807 |
+| Snort contents, 46k | 105 (99-111) | 76 (73-85) | 1.38 | 644 | 38 (35-40) | 2.8 | 917 |
+| ET Open anchored, 29k | 52 (46-53) | 39 (32-48) | 1.33 | 791 | 24 (23-29) | 2.2 | 927 |
+
+### Generated inputs
+
+Names in code font are [families of `dfamin generate`](../docs/reference/generators.md). A and B are two independent generators, which are not
+part of this project.
+
+| input, states | peer, ms | 1 thread, ms | speedup | bytes | 16 threads, ms | speedup | bytes |
+| --- | --- | --- | ---: | ---: | --- | ---: | ---: |
+| `ids`, 1M | 4781 (4186-4858) | 1753 (1740-1845) | 2.73 | 215 | 290 (288-305) | 16.5 | 290 |
+| `ids`, 1M, hashed | 5640 (5002-6372) | 2615 (2587-2751) | 2.16 | 239 | 421 (383-428) | 13.4 | 425 |
+| IDS rules A, 1M | 3056 (2904-3096) | 1547 (1438-1652) | 1.98 | 156 | 295 (289-301) | 10.4 | 248 |
+| IDS rules B, 1M | 2402 (2327-2413) | 1195 (1168-1210) | 2.01 | 120 | 236 (235-248) | 10.2 | 227 |
+| IDS rules B, 9M | 25247 (24399-25791) | 14762 (14680-14894) | 1.71 | 146 | 2137 (2125-2140) | 11.8 | 169 |
+| `mixed`, 1M | 2071 (2042-2081) | 989 (986-1031) | 2.09 | 127 | 227 (225-246) | 9.1 | 225 |
+| `random`, 1M | 6950 (6518-7387) | 1870 (1798-2067) | 3.72 | 669 | 325 (303-329) | 21.4 | 896 |
+| `layered`, 1M | 5597 (5304-6137) | 3861 (3676-3878) | 1.45 | 916 | 726 (684-733) | 7.7 | 1150 |
+| sink A, 1M | 5289 (4904-6177) | 1737 (1709-1811) | 3.04 | 475 | 269 (264-292) | 19.7 | 688 |
+| sink B, 1M | 3201 (3173-3443) | 1786 (1782-1827) | 1.79 | 188 | 234 (230-245) | 13.7 | 264 |
+| chain A, with random back edges, 1M | 4365 (3790-4415) | 5292 (5282-5566) | 0.82 | 681 | 975 (974-988) | 4.5 | 984 |
+| chain B, 1M | 2207 (2152-2208) | 1423 (1397-1508) | 1.55 | 182 | 294 (289-306) | 7.5 | 266 |

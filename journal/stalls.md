@@ -1,6 +1,6 @@
 # Stalls and false failures
 
-An audit of 0.2.0 found no wrong result, but accepted jobs that never finished. All figures are single runs of local clusters on one
+A model's audit of 0.2.0 found no wrong result, but accepted jobs that never finished. All figures are single runs of local clusters on one
 overloaded 32-core machine.
 
 ## One smaller node

@@ -2,7 +2,7 @@
 
 ## Problem
 
-An operator's trial found no estimate for three quarters of an IDS job. The full job showed "up to 2 h 22 min" 10 s before its
+A model that acted as an operator found no estimate for three quarters of an IDS job. The full job showed "up to 2 h 22 min" 10 s before its
 rounds ended: that bound extrapolated the rate of small rounds, and one jump replaced them all.
 
 ## Options

@@ -240,7 +240,7 @@ not measured on a quiet machine.
 
 ## Review of the shortcuts
 
-The code after those commits was read against the proof, and compared with a naive checker on mutated proofs. Neither found a
+A model read the code after those commits against the proof, and compared it with a naive checker on mutated proofs. Neither found a
 wrong verdict on any proof. The reading found two weaknesses:
 
 - **The error bound had come to depend on the size.** The parent and round of a split were added to a word of the linear hash, so

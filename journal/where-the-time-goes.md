@@ -55,7 +55,6 @@ What stands in the way now:
 4. **A sharded input pays 104 s more:** 24 in the upload (18 of them for one machine), 26 to renumber, 25 in reachability, and 26 to restore and check the numbering. Its trees send four times the bytes.
 
 **The rebuild.** We killed five of the nine voters of the idle cluster. A status was answered again after 38 s, and 395 nodes were healthy after 42. The coordinator logged no node as down.
-The cluster cost 180 core-hours.
 
 ## The main job before the sweep split
 
@@ -183,8 +182,6 @@ The new engine removed the operations (78% fewer), and with them 92 s. It did no
 - **Wrong guess:** from the first run we concluded that leaving out slow machines gains at most 7%. The next set had one machine whose host took half of its time, and it cost 10 s net. That led to the
   rule of [slow-nodes.md](slow-nodes.md). On 400 machines the rule reached its cap of 20 nodes; whether that helped is not measured.
 - The second generator spent 12 s in reachability, and 20 rounds on 0.03% of its blocks. Neither was run again at that size.
-
-The three clusters cost 16, 22 and 174 core-hours.
 
 ## On one machine
 

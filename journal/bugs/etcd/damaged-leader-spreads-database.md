@@ -25,4 +25,4 @@ etcd offers no way to refuse or inspect a snapshot.
 **Cost.** A silent voter delays each join and each restart of a member by 1.5 s. A cluster of two with a damaged follower no longer grows by itself,
 unless a checksum shows the damage. In the tester's script, requests failed for about 25 s.
 
-**Test.** `tests/integration/test_damaged_leader.py`. The test of the open case is expected to fail.
+**Test.** `test_damaged_leader.py`. The test of the open case is expected to fail.
