@@ -5,16 +5,19 @@ import json
 import os
 import random
 import re
+import select
 import shutil
 import signal
 import ssl
 import subprocess
 from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from .local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, wait_until
+
+CONNECTION_ERRORS = (OSError, http.client.IncompleteRead)  # A server can stop in the middle of a reply.
 
 
 @contextmanager
@@ -24,6 +27,16 @@ def edit_state_file(path: Path) -> Iterator[Any]:
     content.pop("checksum", None)
     yield content
     path.write_text(json.dumps(content))
+
+
+def wait_for_process_groups(group_ids: list[int]) -> None:
+    """A killed etcd member can outlast its node, and still hold its ports and change its files."""
+    search = subprocess.run(["pgrep", "--pgroup", ",".join(map(str, group_ids))], stdout=subprocess.PIPE)
+    for process_id in search.stdout.split():
+        with suppress(ProcessLookupError), open(os.pidfd_open(int(process_id)), "rb", 0) as process:
+            poller = select.poll()
+            poller.register(process, select.POLLIN)  # Readable once all threads have ended.
+            assert poller.poll(1000 * TIMEOUT_SECONDS), f"process {int(process_id)} outlasts SIGKILL"
 
 
 class MachineCluster(LocalCluster):
@@ -84,7 +97,7 @@ class MachineCluster(LocalCluster):
                 connection.request("POST", f"/v3/{method}", json.dumps(request))
                 response = connection.getresponse()
                 return response.status == http.HTTPStatus.OK and json.load(response)
-        except OSError:
+        except CONNECTION_ERRORS:
             return False
 
     def run_operator(self, command: str, *arguments: object, exit_code: int | None = 0) -> Any:
@@ -104,6 +117,8 @@ class MachineCluster(LocalCluster):
         processes = [self.processes.pop(node_id) for node_id in list(node_ids)]
         for process in processes:
             (os.killpg if signal_number == signal.SIGKILL else os.kill)(process.pid, signal_number)
+        if processes and signal_number == signal.SIGKILL:
+            wait_for_process_groups([process.pid for process in processes])
         for process in processes:
             process.wait(TIMEOUT_SECONDS)
 
@@ -162,7 +177,7 @@ class MachineCluster(LocalCluster):
         """Returns the HTTP status of a request for the job, or 0 if the node does not answer."""
         try:
             return int(self.send_request("GET", f"/v1/jobs/{name}", node_id=node_id).status)
-        except OSError:
+        except CONNECTION_ERRORS:
             return 0
 
     def _is_settled(self) -> bool:
