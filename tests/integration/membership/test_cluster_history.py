@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from support.cluster_steps import assert_waits, replace_directory
+from support.etcd_faults import write_key_to_database
 from support.job_steps import assert_downloads, complete_job
 from support.local_cluster import PROJECT_DIRECTORY, run_program, wait_until
 from support.machine_cluster import MachineCluster
@@ -253,9 +254,7 @@ def test_new_members_agree_with_a_survivor_that_was_killed_after_a_write(tmp_pat
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
         cluster.run("upload", "job", small_input)
-        assert cluster.call_etcd(0, "kv/put", {"key": "bGFzdC13cml0ZQ=="})
-        database = cluster.get_machine(0) / "data/etcd/member/snap/db"
-        wait_until(lambda: b"last-write" in database.read_bytes())
+        write_key_to_database(cluster, 0, b"last-write")
         cluster.stop_processes(range(3))
         config_file = cluster.get_machine(0) / "node.toml"
         cluster.run("cluster", "recover", "--config", config_file, "--accept-data-loss")

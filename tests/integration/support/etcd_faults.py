@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import socket
+from contextlib import closing
 
 from .cluster_steps import replace_directory
 from .local_cluster import wait_until
@@ -77,6 +78,16 @@ def restore_directories(cluster):
     for node_id in range(cluster.node_count):
         replace_directory(cluster.root / f"database-{node_id}", cluster.get_machine(node_id) / "data/etcd")
         hide_restoration(cluster.get_machine(node_id))
+
+
+def write_key_to_database(cluster, node_id, key):
+    """Returns once the member has committed `key` to its database file. The file contains the key earlier,
+    before the write of the page that makes the transaction valid."""
+    assert cluster.call_etcd(node_id, "kv/put", {"key": base64.b64encode(key).decode()})
+    with closing(cluster.open_etcd_connection(node_id)) as connection:
+        connection.request("POST", "/v3/maintenance/snapshot", "{}")  # Commits, and adds no log entry.
+        assert b'"blob"' in connection.getresponse().read()
+    assert key in (cluster.get_machine(node_id) / "data/etcd/member/snap/db").read_bytes()
 
 
 def destroy_etcd(cluster):
