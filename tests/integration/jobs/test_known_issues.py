@@ -38,8 +38,9 @@ def test_job_keeps_its_rounds_after_a_lost_checkpoint(start_cluster, tmp_path):
     for pack in cluster.directory.glob(f"node-*/data/fragments/*-{SCRATCH_RETENTION}-*.pack"):
         pack.unlink()
     cluster.start_nodes()
-    recovery = cluster.run_json("wait", "deep")["recoveries"][-1]
-    require_promise(recovery["resumed_from_round"] >= held["committed_round"], recovery)
+    recoveries = cluster.run_json("wait", "deep")["recoveries"][len(held["recoveries"]):]
+    require_promise(min(recovery["resumed_from_round"] for recovery in recoveries) >= held["committed_round"],
+                    recoveries)
 
 
 def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, tmp_path):

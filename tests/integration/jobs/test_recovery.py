@@ -129,7 +129,7 @@ def test_job_recomputes_a_lost_checkpoint(start_cluster, deep_input, expected_re
     status = cluster.run_json("wait", "deep")
     assert {field: status[field] for field in RESULT_FIELDS} == expected_result
     assert status["attempt"] == 2
-    assert status["recoveries"][-1]["resumed_from_round"] == 0
+    # The second attempt may recover again, as when the job grows.
     assert {entry["resumed_from_round"] for entry in status["recoveries"] if "lost:" in entry["cause"]} == {0}
 
 
