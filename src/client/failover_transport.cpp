@@ -94,6 +94,9 @@ Bytes FailoverTransport::send_request(const ApiRequest& request) {
     if (Clock::now() - *first_failure_time >= policy_.timeout) {
       throw UnavailableError("the cluster is unavailable: " + cause);
     }
+    // Only a few of hundreds of nodes may be running, and pauses would use up the timeout before one is
+    // tried.
+    if (!is_cause_from_node && failure_count < config_.endpoints.size()) continue;
     pause_before_retry(failure_count, cause);
   }
   throw AbortedError(cause.empty() ? "no node has answered" : cause);

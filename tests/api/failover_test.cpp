@@ -1,3 +1,5 @@
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <thread>
 
 #include "api/protocol.h"
@@ -22,6 +24,20 @@ TEST(FailoverTest, SkipsNodesWithoutQuorum) {
   }
   ON_CALL(cluster.get_service(4), get_status).WillByDefault(Return(json{{"state", "queued"}}));
   EXPECT_EQ(ApiClient(cluster.get_config()).get_status("job")["state"], "queued");
+}
+
+TEST(FailoverTest, TriesEachStoppedNodeOnceWithoutAPause) {
+  MockCluster cluster(1);
+  ON_CALL(cluster.get_service(0), get_status).WillByDefault(Return(json{{"state", "queued"}}));
+  ClientConfig config = cluster.get_config();
+  // A socket that is bound and does not listen refuses connections, and no other process can take its port.
+  boost::asio::io_context context;
+  boost::asio::ip::tcp::socket stopped_node(context, {boost::asio::ip::address_v4::loopback(), 0});
+  config.endpoints.resize(100, "https://127.0.0.1:" + std::to_string(stopped_node.local_endpoint().port()));
+  int pause_count = 0;
+  ApiClient client(config, {.timeout = 1h, .report_outage = [&](const std::string&) { ++pause_count; }});
+  EXPECT_EQ(client.get_status("job")["state"], "queued");
+  EXPECT_EQ(pause_count, 0);
 }
 
 TEST(FailoverTest, ReportsTheCauseAfterTheRetryTimeout) {
