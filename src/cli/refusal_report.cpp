@@ -19,7 +19,7 @@ void report_refusal(ClientOptions options, RefusedCommand command, JobId job_id,
     client.abort_requests();
   });
   if (job_id == 0) job_id = client.find_job_id(options.job_name);
-  if (job_id == 0 && command != RefusedCommand::kSubmitWithInputs) return;
+  if (job_id == 0 && command != RefusedCommand::kSubmit) return;
   client.record_refusal(options.job_name, job_id,
                         {.reason = error.what(), .is_submission = command != RefusedCommand::kUpload});
 } catch (const std::exception& report_error) {

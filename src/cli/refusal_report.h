@@ -7,8 +7,7 @@ namespace dfamin {
 
 enum class RefusedCommand : std::uint8_t {
   kUpload,
-  kSubmit,
-  kSubmitWithInputs,  ///< If the name is free, it gets a job without parts for the report.
+  kSubmit,  ///< If the name is free, it gets a job without parts for the report.
 };
 
 /// Runs `step`, and reports an invalid input or a refusal before it rethrows it. `step` sets `job_id` if it

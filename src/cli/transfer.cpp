@@ -145,8 +145,12 @@ void upload_submitted_input(ApiClient& client, ProgressDisplay& display, const T
 /// As upload_submitted_input, for a command without inputs.
 void look_up_submitted_job(ApiClient& client, const TransferOptions& options, SubmitOptions& submission) {
   require_identified_input(options, {});
-  if (submission.observed_job_id == 0)
-    submission.observed_job_id = client.get_status(options.job_name).at("job_id");
+  if (submission.observed_job_id == 0) submission.observed_job_id = client.find_job_id(options.job_name);
+  if (submission.observed_job_id == 0) {
+    throw InvalidInputError(
+        fmt::format("nothing was uploaded to job {}, and submit has no INPUT; check the name and the uploads",
+                    options.job_name));
+  }
   if (!options.text.symbol_names.empty() || !options.tables.is_empty())
     submission.expected_symbol_hash =
         submit_job_tables(client, options.job_name, submission, options.text, options.tables);
@@ -159,13 +163,13 @@ void run_submit(const TransferOptions& options) {
   SubmitOptions submission = options.submission;
   submission.job_id = submission.observed_job_id = options.expected.job_id;
   submission.expected_input_digest = options.expected.digest;
-  if (options.inputs.empty()) {
-    run_and_report_refusal(options, RefusedCommand::kSubmit, submission.observed_job_id,
-                           [&] { look_up_submitted_job(client, options, submission); });
-  } else {
-    run_and_report_refusal(options, RefusedCommand::kSubmitWithInputs, submission.observed_job_id,
-                           [&] { upload_submitted_input(client, display, options, submission); });
-  }
+  run_and_report_refusal(options, RefusedCommand::kSubmit, submission.observed_job_id, [&] {
+    if (options.inputs.empty()) {
+      look_up_submitted_job(client, options, submission);
+    } else {
+      upload_submitted_input(client, display, options, submission);
+    }
+  });
   const nlohmann::json status = client.submit_job(options.job_name, submission);
   display.finish_line();
   ClientOptions wait_options = options;
