@@ -541,6 +541,14 @@ components:
           description: Workers for which the others wait, or that get far less processor time or bandwidth.
           type: array
           items: {type: integer}
+        node_delays:
+          description: Up to 8 nodes for which the other workers kept waiting, the longest wait first. It outlasts the job's end.
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [node, seconds]
+            properties: {node: {type: integer}, seconds: {type: number}}
         excluded_nodes:
           description: Nodes that the job has lost, or that it avoids after a fault.
           type: array

@@ -33,6 +33,10 @@ void add_step(const json& step, std::vector<std::string>& items) {
   if (step.at("exchange_count") > 0) items.push_back("exchange " + format_field(step, "exchange_count"));
 }
 
+std::string describe_node(int node_id, const NodeHosts& hosts) {
+  return fmt::format("node {}", node_id) + (hosts.contains(node_id) ? " (" + hosts.at(node_id) + ")" : "");
+}
+
 }  // namespace
 
 double estimate_fraction(const json& status) {
@@ -81,7 +85,7 @@ std::string describe_time_left(const json& status) {
   if (const double seconds = get_number(status, "seconds_left"); seconds > 0)
     return "about " + format_duration(seconds) + (has_reference ? ", judging by job " + reference : "");
   if (status.at("state") != "running") return "unknown until the job runs";
-  if (has_reference) return "unknown: it is slower than job " + reference;
+  if (has_reference) return "unknown: its progress does not yet allow a comparison with job " + reference;
   return find_phase_index(format_field(status, "phase")) <= static_cast<int>(Phase::kRounds)
              ? "unknown: no complete job had a similar size and worker count"
              : "unknown until this step advances";
@@ -100,16 +104,18 @@ std::string describe_recovery(const json& recovery) {
                      format_field(recovery, "resumed_from_round"));
 }
 
-LabeledTexts list_node_warnings(const json& status) {
+LabeledTexts list_node_warnings(const json& status, const NodeHosts& hosts) {
   LabeledTexts warnings;
   for (const char* name : {"slow_nodes", "excluded_nodes"}) {
-    if (const auto node_ids = status.value(name, std::vector<int>()); !node_ids.empty())
-      warnings.emplace_back(name, fmt::format("node {}", fmt::join(node_ids, ", node ")));
+    std::vector<std::string> nodes;
+    for (const int node_id : status.value(name, std::vector<int>()))
+      nodes.push_back(describe_node(node_id, hosts));
+    if (!nodes.empty()) warnings.emplace_back(name, fmt::to_string(fmt::join(nodes, ", ")));
   }
   return warnings;
 }
 
-LabeledTexts summarize_progress(const json& status) {
+LabeledTexts summarize_progress(const json& status, const NodeHosts& hosts) {
   LabeledTexts texts;
   if (const std::string position = describe_position(status); !position.empty())
     texts.emplace_back("progress", position);
@@ -123,7 +129,13 @@ LabeledTexts summarize_progress(const json& status) {
                                                   format_field(status, "minimal_state_count"),
                                                   100 * count / get_number(status, "state_count")));
   }
-  std::ranges::move(list_node_warnings(status), std::back_inserter(texts));
+  std::ranges::move(list_node_warnings(status, hosts), std::back_inserter(texts));
+  std::vector<std::string> delays;
+  for (const json& delay : status.value("node_delays", json::array())) {
+    delays.push_back(fmt::format("{} for {}", describe_node(delay.at("node"), hosts),
+                                 format_duration(delay.at("seconds"))));
+  }
+  if (!delays.empty()) texts.emplace_back("delayed_by", fmt::to_string(fmt::join(delays, ", ")));
   return texts;
 }
 

@@ -2,6 +2,7 @@
 // JobService::get_status.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <utility>
@@ -28,10 +29,14 @@ std::string describe_recovery(const nlohmann::json& recovery);
 /// Pairs of a label and a text.
 using LabeledTexts = std::vector<std::pair<std::string, std::string>>;
 
-/// The slow and the excluded nodes, if there are any.
-LabeledTexts list_node_warnings(const nlohmann::json& status);
+/// The hosts that the texts add to the IDs of nodes.
+using NodeHosts = std::map<int, std::string>;
 
-/// Those of the position, the time left, the last progress, the node warnings and the result size that apply.
-LabeledTexts summarize_progress(const nlohmann::json& status);
+/// The slow and the excluded nodes, if there are any.
+LabeledTexts list_node_warnings(const nlohmann::json& status, const NodeHosts& hosts = {});
+
+/// Those of the position, the time left, the last progress, the result size, the node warnings and the delays
+/// that apply.
+LabeledTexts summarize_progress(const nlohmann::json& status, const NodeHosts& hosts = {});
 
 }  // namespace dfamin

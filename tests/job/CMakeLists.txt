@@ -4,6 +4,7 @@ dfamin_add_test(job
     checkpoint_store_test.cpp
     committer_test.cpp
     decisions_test.cpp
+    delay_meter_test.cpp
     fault_detector_test.cpp
     job_lifecycle_test.cpp
     job_rescue_test.cpp
@@ -16,6 +17,7 @@ dfamin_add_test(job
     sharing_test.cpp
     simulated_queue.cpp
     slow_node_policy_test.cpp
+    time_left_test.cpp
     upload_committer_test.cpp
     write_barrier_test.cpp
   LIBRARIES dfamin_node storage_test_cluster

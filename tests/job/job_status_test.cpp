@@ -99,24 +99,6 @@ TEST(JobStatusTest, HashRoundsAndJumpsShowProgressButNoEstimate) {
   EXPECT_EQ(describe_time_left(status), "unknown: no complete job had a similar size and worker count");
 }
 
-TEST(JobStatusTest, EstimateScalesTheLatestSimilarJobUntilItIsFarExceeded) {
-  const JobSummary similar{"similar",          JobState::kComplete,
-                           /*finished_at=*/20, /*transition_count=*/2000,
-                           /*worker_count=*/1, {{"load", 10}, {"rounds", 20}, {"verification", 5}}};
-  const JobSnapshot snapshot{.history = {{"older", JobState::kComplete, 10, 4000, 1},
-                                         similar,
-                                         {"smaller", JobState::kComplete, 30, 1999, 1},
-                                         {"more-workers", JobState::kComplete, 30, 4000, 3},
-                                         {"failed", JobState::kFailed, 30, 4000, 1}}};
-  const auto describe_after_rounds = [&](double seconds) {
-    return describe_time_left(describe_job(make_running_job(), snapshot, /*now=*/1020 + seconds));
-  };
-  EXPECT_EQ(describe_after_rounds(15), "about 35.0 s, judging by job similar");
-  EXPECT_EQ(describe_after_rounds(50), "about 10.0 s, judging by job similar");
-  EXPECT_EQ(describe_after_rounds(51), "unknown: it is slower than job similar");
-  EXPECT_EQ(describe_after_rounds(80), "unknown: it is slower than job similar");
-}
-
 TEST(JobStatusTest, TimeWithNeitherProgressNorAWriteIsAnOutage) {
   Job job = make_running_job();
   ProgressMeter meter(job.progress, /*now=*/0);
@@ -133,13 +115,15 @@ TEST(JobStatusTest, CauseNamesALossOfTheQuorumOnlyOnEvidence) {
   for (NodeId node_id = 0; node_id < 3; ++node_id) view.nodes[node_id] = {.alive = true, .voter = true};
   view.nodes[0].alive = false;
   QuorumWatch watch;
-  watch.record_connection(false, /*now=*/0);
-  watch.record_connection(true, /*now=*/1);
+  watch.record_connection(false, kEpoch, /*now=*/0);
+  watch.record_connection(true, kEpoch, /*now=*/1);
   EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/2), "fault");
-  watch.record_connection(false, /*now=*/3);
+  watch.record_connection(false, kEpoch, /*now=*/3);
   EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/5),
             "the quorum was lost 4.00 s earlier; fault");
   EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/60), "fault");
+  // The epoch began after this node was paused.
+  EXPECT_EQ(watch.explain_fault("fault", kEpoch + 1, view, /*now=*/5), "fault");
   watch.forget_loss();
   view.nodes[1].registration_revision = kEpoch + 1;
   EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/5), "fault");

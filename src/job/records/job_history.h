@@ -16,10 +16,11 @@ struct JobSummary {
   double finished_at = 0;
   std::uint64_t transition_count = 0;
   std::size_t worker_count = 0;
-  std::map<std::string, double> phase_seconds;
+  std::uint64_t state_count = 0;
+  std::vector<Milestone> milestones;  ///< Empty before release 0.5.0.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSummary, name, state, finished_at, transition_count,
-                                                worker_count, phase_seconds)
+                                                worker_count, state_count, milestones)
 
 /// Returns the operation that adds a job to the history, if `record` is complete or failed.
 std::optional<Operation> make_history_update(const std::string& name, const JobRecord& record,
@@ -27,12 +28,13 @@ std::optional<Operation> make_history_update(const std::string& name, const JobR
 
 struct TimeEstimate {
   std::string reference_name;
-  double seconds_left = -1;  ///< Negative if the job has fallen too far behind the reference.
+  double seconds_left = -1;  ///< Negative if the comparison with the reference is unreliable.
 };
 
-/// Compares `job`, which has an epoch and has spent `phase_seconds`, with the latest complete job that had
-/// half to twice its transitions and workers. Returns nothing if there is none.
+/// Measures the pace of `job`, which has an epoch and has computed for `computing_seconds`, against the
+/// latest complete job that had half to twice its transitions and workers, and applies it to the rest of that
+/// job. Returns nothing if there is no such job. See journal/time-left.md.
 std::optional<TimeEstimate> estimate_from_history(std::span<const JobSummary> history, const Job& job,
-                                                  const std::map<std::string, double>& phase_seconds);
+                                                  double computing_seconds);
 
 }  // namespace dfamin

@@ -91,8 +91,10 @@ void ProgressRecord::record_commit(const CheckpointRef& committed, Revision epoc
 }
 
 ProgressRecord ProgressRecord::make_next_attempt() const {
-  return {
-      .latest_save_number = latest_save_number, .advanced_at = advanced_at, .phase_seconds = phase_seconds};
+  return {.latest_save_number = latest_save_number,
+          .advanced_at = advanced_at,
+          .phase_seconds = phase_seconds,
+          .usage = {.node_delays = usage.node_delays}};
 }
 
 void attribute_load_to_grouping(std::map<std::string, double>& phase_seconds) {
@@ -100,8 +102,25 @@ void attribute_load_to_grouping(std::map<std::string, double>& phase_seconds) {
     phase_seconds[std::string(kGroupingPhaseName)] += load.mapped();
 }
 
+double sum_computing_seconds(const std::map<std::string, double>& phase_seconds) {
+  double seconds = 0;
+  for (int index = 0; index < static_cast<int>(Phase::kDone); ++index) {
+    const auto entry = phase_seconds.find(std::string(get_phase_name(static_cast<Phase>(index))));
+    if (entry != phase_seconds.end()) seconds += entry->second;
+  }
+  return seconds;
+}
+
 std::string truncate_message(const std::string& message) {
   return message.size() > kMaxMessageLength ? message.substr(0, kMaxMessageLength) + "..." : message;
+}
+
+void to_json(nlohmann::json& json, const Milestone& milestone) {
+  json = {milestone.phase, milestone.round, milestone.block_count, milestone.seconds};
+}
+
+void from_json(const nlohmann::json& json, Milestone& milestone) {
+  milestone = {json.at(0), json.at(1), json.at(2), json.at(3)};
 }
 
 void to_json(nlohmann::json& json, const Participant& participant) {

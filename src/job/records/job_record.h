@@ -188,12 +188,19 @@ struct Spread {
   std::uint64_t max = 0;
 };
 
+/// How long the other workers have waited for one. See DelayMeter.
+struct NodeDelay {
+  NodeId node = 0;
+  double seconds = 0;
+};
+
 struct UsageSummary {
   std::vector<NodeId> workers;
   Spread bytes_sent;
   Spread peak_memory_bytes;
   std::map<std::string, Spread> phase_bytes_sent;
-  std::vector<NodeId> slow_nodes;  ///< Those for which the others wait, or that got a smaller share.
+  std::vector<NodeId> slow_nodes;      ///< Those for which the others wait, or that got a smaller share.
+  std::vector<NodeDelay> node_delays;  ///< Of the epoch in a report, and of the whole job in its record.
 };
 
 /// The current Step. `name` is empty if there is none.
@@ -202,6 +209,14 @@ struct StepRecord {
   double fraction = -1;              ///< Negative if unknown.
   double seconds_left = -1;          ///< Likewise.
   std::uint64_t exchange_count = 0;  ///< Since the step began, or else the round or phase.
+};
+
+/// When an attempt first reached a phase and a round.
+struct Milestone {
+  Phase phase = Phase::kLoad;
+  std::uint32_t round = 0;
+  std::uint64_t block_count = 0;
+  double seconds = 0;  ///< The result of sum_computing_seconds at that time.
 };
 
 struct CheckpointRef {
@@ -215,7 +230,7 @@ struct ProgressRecord {
   /// Returns the checkpoint from which the next epoch resumes.
   CheckpointRef get_resume_checkpoint() const;
   void record_commit(const CheckpointRef& committed, Revision epoch);
-  /// Returns the record of a new attempt, which keeps only the times and `latest_save_number`.
+  /// Returns the record of a new attempt, which keeps only the times, the delays and `latest_save_number`.
   ProgressRecord make_next_attempt() const;
 
   SegmentRef checkpoint;  ///< Of size 0 until the attempt has committed one.
@@ -235,6 +250,7 @@ struct ProgressRecord {
   double seconds_left = -1;                     ///< Of the job, at `advanced_at`. Negative if unknown.
   std::map<std::string, double> phase_seconds;  ///< Until `advanced_at`.
   std::vector<std::array<std::uint64_t, 2>> blocks_by_round;
+  std::vector<Milestone> milestones;  ///< The start of each phase and some rounds, in ascending order.
   UsageSummary usage;
 };
 
@@ -285,12 +301,18 @@ struct Job {
 void attribute_load_to_grouping(std::map<std::string, double>& phase_seconds);
 inline constexpr std::string_view kGroupingPhaseName = "grouping";
 
+/// The time in the phases of the engine, which excludes the upload, the queue, the grouping and outages.
+double sum_computing_seconds(const std::map<std::string, double>& phase_seconds);
+
 /// Shortens text that goes into a record.
 std::string truncate_message(const std::string& message);
 
 // An array instead of an object, because every node receives every participant.
 void to_json(nlohmann::json& json, const Participant& participant);
 void from_json(const nlohmann::json& json, Participant& participant);
+// Likewise for the milestones in the history.
+void to_json(nlohmann::json& json, const Milestone& milestone);
+void from_json(const nlohmann::json& json, Milestone& milestone);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Progress, phase, round, block_count, numbering_digest,
@@ -317,13 +339,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     submitted_at, started_at, finished_at, excluded_nodes, requeued_seconds, epoch_number, requires_job_id,
     may_have_refusals, deferred_at, has_overtaken)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeDelay, node, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
-                                                phase_bytes_sent, slow_nodes)
+                                                phase_bytes_sent, slow_nodes, node_delays)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, name, fraction, seconds_left, exchange_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProgressRecord, checkpoint, committed_round, checkpoint_epoch,
                                                 checkpoint_phase, fallback_checkpoints, current,
                                                 phase_seconds, blocks_by_round, usage, committed_at,
-                                                advanced_at, step, seconds_left, latest_save_number)
+                                                advanced_at, step, seconds_left, latest_save_number,
+                                                milestones)
 
 /// Returns the JSON text of `fields` with a format version.
 std::string encode_record(nlohmann::json fields);

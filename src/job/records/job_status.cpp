@@ -49,12 +49,12 @@ nlohmann::json count_down(double seconds_left, double elapsed_seconds) {
   return include_if(seconds_left > elapsed_seconds, seconds_left - elapsed_seconds);
 }
 
-/// Without a similar job, only the last phases have an estimate, from their own rate.
+/// Without a comparable job, only the last phases have an estimate, from their own rate.
 TimeEstimate estimate_time_left(const Job& job, const JobSnapshot& snapshot,
                                 const std::map<std::string, double>& phase_seconds, double idle_seconds) {
   if (!job.record.has_epoch()) return {};
-  TimeEstimate estimate =
-      estimate_from_history(snapshot.history, job, phase_seconds).value_or(TimeEstimate{});
+  TimeEstimate estimate = estimate_from_history(snapshot.history, job, sum_computing_seconds(phase_seconds))
+                              .value_or(TimeEstimate{});
   if (estimate.seconds_left <= 0 && is_progress_current(job) && job.progress.seconds_left > idle_seconds)
     return {.seconds_left = job.progress.seconds_left - idle_seconds};
   return estimate;
@@ -161,7 +161,8 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
       {"numbering_digest", include_if(has_started, format_digest(progress.current.numbering_digest))},
       {"worker_count", workers.size()},
       {"workers", workers},
-      {"slow_nodes", progress.usage.slow_nodes},
+      {"slow_nodes", record.has_epoch() ? progress.usage.slow_nodes : std::vector<NodeId>()},
+      {"node_delays", progress.usage.node_delays},
       {"excluded_nodes", record.excluded_nodes},
       {"bytes_sent", progress.usage.bytes_sent},
       {"peak_memory_bytes", progress.usage.peak_memory_bytes},

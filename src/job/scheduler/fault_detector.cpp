@@ -169,6 +169,7 @@ void FaultDetector::record_refusal(NodeId node_id) { ++members_.at(node_id).refu
 std::optional<Fault> FaultDetector::detect_fault(double elapsed_seconds, const ClusterView& view) {
   elapsed_seconds = std::min(elapsed_seconds, kMaxStepSeconds);
   now_ += elapsed_seconds;
+  measure_delays(elapsed_seconds);
   if (auto fault = detect_partition()) return fault;
   if (auto fault = detect_silence(view)) return fault;
   if (auto fault = detect_error()) return fault;
@@ -193,9 +194,21 @@ UsageSummary FaultDetector::get_usage() const {
   for (const auto& [node_id, member] : members_) usages.push_back(member.report.usage);
   UsageSummary usage = summarize_usage(usages);
   for (const auto& [node_id, member] : members_) {
-    if (member.delay_seconds > kMinReportedDelaySeconds) usage.slow_nodes.push_back(node_id);
+    if (member.delay_seconds > kMinReportedDelaySeconds || delay_meter_.is_delaying(node_id))
+      usage.slow_nodes.push_back(node_id);
   }
+  usage.node_delays = delay_meter_.list_delays();
   return usage;
+}
+
+void FaultDetector::measure_delays(double elapsed_seconds) {
+  std::map<NodeId, double> waiting_fractions;
+  for (const auto& [node_id, member] : members_) {
+    if (!member.report.has_joined || member.report.is_paused) return;
+    // A stopped process cannot tell its pause from a wait.
+    waiting_fractions[node_id] = std::max(0.0, member.waiting_fraction - member.paused_fraction);
+  }
+  delay_meter_.record_interval(elapsed_seconds, waiting_fractions);
 }
 
 std::optional<double> FaultDetector::get_processor_share(const EpochMember& member) {

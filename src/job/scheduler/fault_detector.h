@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cluster/membership/cluster_view.h"
+#include "job/scheduler/delay_meter.h"
 #include "job/scheduler/slow_node_policy.h"
 #include "job/worker/worker_report.h"
 
@@ -105,6 +106,7 @@ class FaultDetector {
   std::optional<Fault> detect_member_fault(
       FaultKind kind, std::string_view symptom,
       const std::function<bool(NodeId, const EpochMember&)>& is_faulty) const;
+  void measure_delays(double elapsed_seconds);
   std::optional<Fault> detect_silence(const ClusterView& view) const;
   std::optional<Fault> detect_stalled_disks(const ClusterView& view) const;
   std::optional<Fault> detect_partition() const;
@@ -120,6 +122,7 @@ class FaultDetector {
   Revision epoch_;
   NodeId root_node_;
   SlowNodePolicy slow_node_policy_;
+  DelayMeter delay_meter_;
   double now_ = 0;
   std::optional<double> drain_start_time_;
   std::uint64_t drain_commit_count_ = 0;  ///< At that time.

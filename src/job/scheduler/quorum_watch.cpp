@@ -12,18 +12,22 @@ constexpr double kMaxDetectionSeconds = 15;
 
 }  // namespace
 
-void QuorumWatch::record_connection(bool is_connected, double now) {
+void QuorumWatch::record_connection(bool is_connected, Revision revision, double now) {
   if (is_connected) {
     connected_time_ = now;
+    connected_revision_ = revision;
   } else if (connected_time_) {
     loss_time_ = *connected_time_;
+    loss_revision_ = connected_revision_;
     disconnected_time_ = now;
   }
 }
 
 std::string QuorumWatch::explain_fault(const std::string& cause, Revision epoch, const ClusterView& view,
                                        double now) const {
-  if (disconnected_time_ && now < *disconnected_time_ + kMaxDetectionSeconds)
+  // An epoch that began after the disconnection has not suffered from it. Only this node may have been cut
+  // off.
+  if (disconnected_time_ && epoch <= loss_revision_ && now < *disconnected_time_ + kMaxDetectionSeconds)
     return fmt::format("the quorum was lost {} earlier; {}", format_duration(now - loss_time_), cause);
   // A coordinator that was restarted itself has seen nothing.
   std::size_t voter_count = 0;

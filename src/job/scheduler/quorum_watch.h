@@ -10,8 +10,8 @@ namespace dfamin {
 /// coordinator then finds would blame a single node.
 class QuorumWatch {
  public:
-  /// `now` is of the monotonic clock.
-  void record_connection(bool is_connected, double now);
+  /// `revision` is the latest that this node knows. `now` is of the monotonic clock.
+  void record_connection(bool is_connected, Revision revision, double now);
 
   /// All workers have answered without an error since the last loss, so that explains no later fault.
   void forget_loss() { disconnected_time_.reset(); }
@@ -22,6 +22,8 @@ class QuorumWatch {
 
  private:
   std::optional<double> connected_time_;     ///< The latest.
+  Revision connected_revision_ = 0;          ///< At that time.
+  Revision loss_revision_ = 0;               ///< The latest known before the latest disconnection.
   double loss_time_ = 0;                     ///< The start of the latest disconnection.
   std::optional<double> disconnected_time_;  ///< The latest, not counting the start of this process.
 };

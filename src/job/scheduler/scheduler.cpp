@@ -45,7 +45,8 @@ Scheduler::Scheduler(const NodeContext& node, Worker& worker, WriteBarrier& writ
 
 bool Scheduler::schedule_jobs() {
   const auto view = node_.membership.get_view();
-  quorum_watch_.record_connection(node_.membership.is_connected(), get_clock_seconds());
+  quorum_watch_.record_connection(node_.membership.is_connected(), node_.mirror.get_snapshot()->revision,
+                                  get_clock_seconds());
   startup_ = advance_startup(startup_, *view, get_clock_seconds());
   if (!node_.mirror.get_snapshot()->list_jobs_with_epoch().empty())
     coordinator_watch_.check_coordinator(*view);

@@ -190,7 +190,7 @@ EpochError Committer::get_error() const {
 
 void Committer::set_usage(UsageSummary usage) {
   usage.workers = epoch_record_.plan.get_node_ids();
-  pending_.progress.usage = std::move(usage);
+  meter_.record_usage(std::move(usage));
 }
 
 void Committer::publish_if_due() {

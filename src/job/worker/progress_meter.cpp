@@ -1,11 +1,16 @@
 #include "job/worker/progress_meter.h"
 
+#include <limits>
+
 namespace dfamin {
 namespace {
 
 constexpr std::uint64_t kSeriesSpacingDivisor = 8;
 /// The record is normally written twice a second.
 constexpr double kMinOutageSeconds = 5;
+/// Every node mirrors the milestones of the jobs in the history.
+constexpr std::size_t kMaxMilestoneCount = 24;
+constexpr std::size_t kMaxNodeDelayCount = 8;
 
 /// Keeps the latest point, and before it points whose rounds grow geometrically: at most about 200.
 void add_series_point(std::vector<std::array<std::uint64_t, 2>>& series, const Progress& progress) {
@@ -17,11 +22,53 @@ void add_series_point(std::vector<std::array<std::uint64_t, 2>>& series, const P
   series.push_back({progress.round, progress.block_count});
 }
 
+/// Drops the round whose neighbors are closest in time. Keeps the start of each phase, and the latest one.
+void thin_milestones(std::vector<Milestone>& milestones) {
+  std::size_t dropped_index = 0;
+  double min_gap_seconds = std::numeric_limits<double>::infinity();
+  for (std::size_t index = 1; index + 1 < milestones.size(); ++index) {
+    const double gap_seconds = milestones[index + 1].seconds - milestones[index - 1].seconds;
+    if (milestones[index].phase != milestones[index - 1].phase || gap_seconds >= min_gap_seconds) continue;
+    dropped_index = index;
+    min_gap_seconds = gap_seconds;
+  }
+  milestones.erase(milestones.begin() + static_cast<std::ptrdiff_t>(dropped_index));
+}
+
+/// Ignores a position that the attempt has passed before, as after a recovery.
+void add_milestone(ProgressRecord& record) {
+  const Progress& current = record.current;
+  std::vector<Milestone>& milestones = record.milestones;
+  if (!milestones.empty() && current.phase <= milestones.back().phase &&
+      (current.phase != Phase::kRounds || milestones.back().phase != Phase::kRounds ||
+       current.round <= milestones.back().round))
+    return;
+  milestones.push_back(
+      {current.phase, current.round, current.block_count, sum_computing_seconds(record.phase_seconds)});
+  if (milestones.size() > kMaxMilestoneCount) thin_milestones(milestones);
+}
+
+/// Returns the largest sums, in descending order.
+std::vector<NodeDelay> add_delays(std::vector<NodeDelay> delays, std::span<const NodeDelay> added_delays) {
+  for (const NodeDelay& added : added_delays) {
+    if (const auto known = std::ranges::find(delays, added.node, &NodeDelay::node); known != delays.end()) {
+      known->seconds += added.seconds;
+    } else {
+      delays.push_back(added);
+    }
+  }
+  std::ranges::stable_sort(delays, std::greater(), &NodeDelay::seconds);
+  delays.resize(std::min(delays.size(), kMaxNodeDelayCount));
+  return delays;
+}
+
 }  // namespace
 
-ProgressMeter::ProgressMeter(ProgressRecord& record, double now) : record_(record), counted_time_(now) {
+ProgressMeter::ProgressMeter(ProgressRecord& record, double now)
+    : record_(record), earlier_delays_(record.usage.node_delays), counted_time_(now) {
   record_.step = {};
   record_.seconds_left = -1;
+  add_milestone(record_);
 }
 
 void ProgressMeter::record_progress(const Progress& progress, double now) {
@@ -30,6 +77,7 @@ void ProgressMeter::record_progress(const Progress& progress, double now) {
     begin_step("", -1, now);
   record_.current = progress;
   add_series_point(record_.blocks_by_round, progress);
+  add_milestone(record_);
 }
 
 void ProgressMeter::record_step(const Step& step, double now) {
@@ -56,6 +104,12 @@ void ProgressMeter::record_operation_count(std::uint64_t operation_count, double
   operation_count_ = operation_count;
   if (step_start_count_ == 0) step_start_count_ = operation_count;
   record_.step.exchange_count = operation_count - step_start_count_;
+}
+
+void ProgressMeter::record_usage(UsageSummary usage) {
+  if (!usage.node_delays.empty()) epoch_delays_ = std::move(usage.node_delays);
+  usage.node_delays = add_delays(earlier_delays_, epoch_delays_);
+  record_.usage = std::move(usage);
 }
 
 void ProgressMeter::record_write(double now) {

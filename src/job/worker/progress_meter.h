@@ -15,6 +15,9 @@ class ProgressMeter {
   void record_step(const Step& step, double now);
   /// `operation_count` is that of the epoch's collective operations so far.
   void record_operation_count(std::uint64_t operation_count, double now);
+  /// Adds the `node_delays` of `usage`, which are those of the epoch so far, to those of earlier epochs. If
+  /// it has none, the previous ones of this epoch stay.
+  void record_usage(UsageSummary usage);
   /// The record has reached etcd. A long time with neither a write nor progress counts as an outage, even if
   /// the epoch survives it.
   void record_write(double now);
@@ -25,6 +28,8 @@ class ProgressMeter {
   void begin_step(std::string_view name, double fraction, double now);
 
   ProgressRecord& record_;
+  std::vector<NodeDelay> earlier_delays_;
+  std::vector<NodeDelay> epoch_delays_;
   double counted_time_;
   std::optional<double> write_time_;
   std::uint64_t operation_count_ = 0;
