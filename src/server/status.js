@@ -1,4 +1,4 @@
-// Refreshes the status page in place, which keeps the scroll positions and the selection.
+// Refreshes the status page in place, which keeps the scroll positions, the selection and the focus.
 "use strict";
 
 const REFRESH_INTERVAL_MS = 5000;
@@ -17,10 +17,23 @@ function updateNode(node, source) {
     if (!source.hasAttribute(name)) node.removeAttribute(name);
   }
   for (const {name, value} of source.attributes) node.setAttribute(name, value);
-  const children = [...node.childNodes];
-  const sources = [...source.childNodes];
-  for (const child of children.slice(sources.length)) child.remove();
-  sources.forEach((child, index) => index < children.length ? updateNode(children[index], child) : node.append(child));
+  updateChildren(node, [...source.childNodes]);
+}
+
+// A child with an ID stays the same element at any index, so a link never turns into that of another job.
+function updateChildren(node, sources) {
+  const oldChildren = [...node.childNodes];
+  const childrenById = new Map(oldChildren.filter(child => child.id).map(child => [child.id, child]));
+  const childrenWithoutId = oldChildren.filter(child => !child.id);
+  const children = sources.map(source => (source.id ? childrenById.get(source.id) : childrenWithoutId.shift()) ?? source);
+  const keptChildren = new Set(children);
+  for (const child of oldChildren) {
+    if (!keptChildren.has(child)) child.remove();
+  }
+  children.forEach((child, index) => {
+    if (node.childNodes[index] !== child) node.insertBefore(child, node.childNodes[index] ?? null);
+    updateNode(child, sources[index]);
+  });
 }
 
 function explainHttpStatus(status) {
@@ -43,7 +56,10 @@ async function refreshPage() {
                                  {headers: {"X-Requested-With": "fetch"}, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
     if (response.ok) {
       const page = new DOMParser().parseFromString(await response.text(), "text/html");
+      const focusedElement = document.activeElement;
       updateNode(document.querySelector("main"), page.querySelector("main"));
+      // An element loses the focus when it moves.
+      if (document.activeElement !== focusedElement) focusedElement.focus({preventScroll: true});
     } else {
       problem = explainHttpStatus(response.status);
     }

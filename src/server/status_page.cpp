@@ -9,6 +9,7 @@
 #include "api/status_fields.h"
 #include "base/units.h"
 #include "server/block_plot.h"
+#include "server/job_trend.h"
 
 namespace dfamin {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kMaxJobRowCount = 50;
+constexpr std::size_t kMaxRunningJobCount = 12;
+constexpr std::size_t kMaxProblemJobCount = 5;
 constexpr std::size_t kMaxNodeRowCount = 16;
 constexpr std::size_t kMaxRecoveryRowCount = 5;
 
@@ -27,21 +30,40 @@ bool has_refusal(const json& job) {
          (job.at("state") == "uploading" && !job.at("reason").is_null());
 }
 
+bool is_running_or_stalled(const json& job) {
+  return job.at("state") == "running" || job.at("state") == "stalled";
+}
+
+/// A running or stalled job shows its reason among the running jobs.
+bool has_problem(const json& job) {
+  return !is_running_or_stalled(job) && job.at("state") != "cancelled" &&
+         (format_field(job, "reason") != "-" || has_refusal(job));
+}
+
 Markup render_job_state(const json& job) {
   const bool is_usable = format_field(job, "data_status") == "-" && !has_refusal(job);
   return format_markup("<span class='{}'>{}</span>", is_usable ? format_field(job, "state") : "failed",
                        format_job_state(job));
 }
 
+Markup render_job_link(const json& job) {
+  return format_markup("<a href='/?job={0}'>{0}</a>", format_field(job, "name"));
+}
+
+template <typename... Cells>
+Markup render_cells(const Cells&... cells) {
+  return {(format_markup("<td>{}</td>", cells).source + ...)};
+}
+
 template <typename... Cells>
 Markup render_row(const Cells&... cells) {
-  return {"<tr>" + (format_markup("<td>{}</td>", cells).source + ...) + "</tr>"};
+  return format_markup("<tr>{}</tr>", render_cells(cells...));
 }
 
 Markup render_table(std::initializer_list<std::string_view> headings, const Markup& rows) {
   Markup header;
   for (const std::string_view heading : headings) header += format_markup("<th>{}</th>", heading);
-  return format_markup("<div class='scroll'><table><tr>{}</tr>{}</table></div>", header, rows);
+  return format_markup("<div class='scroll' tabindex='0'><table><tr>{}</tr>{}</table></div>", header, rows);
 }
 
 Markup render_omitted_count(std::size_t total_count, std::size_t shown_count, std::string_view command) {
@@ -63,11 +85,12 @@ Markup render_job_list(const json& jobs) {
   Markup rows;
   for (std::size_t index = 0; index < std::min(jobs.size(), kMaxJobRowCount); ++index) {
     const json job = omit_unknown_counts(jobs[index]);
-    rows += render_row(format_markup("<a href='/?job={0}'>{0}</a>", format_field(job, "name")),
-                       render_job_state(job), format_field(job, "phase"), format_field(job, "round"),
-                       format_field(job, "state_count"), format_field(job, "block_count"),
-                       format_field(job, "minimal_state_count"), format_field(job, "worker_count"),
-                       format_field(job, "submitted_at"), format_elapsed_time(job));
+    const Markup cells = render_cells(
+        render_job_link(job), render_job_state(job), format_field(job, "phase"), format_field(job, "round"),
+        format_field(job, "state_count"), format_field(job, "block_count"),
+        format_field(job, "minimal_state_count"), format_field(job, "worker_count"),
+        format_field(job, "submitted_at"), format_elapsed_time(job));
+    rows += format_markup("<tr id='row-{}'>{}</tr>", format_field(job, "name"), cells);
   }
   return format_markup("<section id='jobs'><h2>Jobs: {}</h2>{}{}</section>", jobs.size(),
                        render_table({"Name", "State", "Phase", "Round", "Input states", "Blocks",
@@ -101,10 +124,10 @@ Markup render_reasons(const json& job) {
   return lines;
 }
 
-Markup render_progress(const json& job) {
+Markup render_progress(const json& job, const NodeHosts& hosts = {}) {
   Markup lines;
-  for (auto [label, text] : summarize_progress(job)) {
-    const bool is_warning = label.ends_with("_nodes");
+  for (auto [label, text] : summarize_progress(job, hosts)) {
+    const bool is_warning = label.ends_with("_nodes") || label == "delayed_by";
     std::ranges::replace(label, '_', ' ');
     lines += format_markup("<p class='{}'><span class='label'>{}:</span> {}</p>", is_warning ? "stalled" : "",
                            label, text);
@@ -123,7 +146,7 @@ Markup render_recoveries(const json& job) {
                        render_omitted_count(recoveries.size(), kMaxRecoveryRowCount, "dfamin status"));
 }
 
-Markup render_job_details(const json& job) {
+Markup render_job_details(const json& job, const NodeHosts& hosts) {
   constexpr std::pair<const char*, const char*> kFields[] = {{"Input states", "state_count"},
                                                              {"Blocks", "block_count"},
                                                              {"Round", "round"},
@@ -141,8 +164,8 @@ Markup render_job_details(const json& job) {
       "<section id='job'><h2>{}: {}</h2>{}{}<div class='columns'><div><h3>Details</h3><table>{}</table></div>"
       "<div class='plot'><h3>Blocks by round</h3>{}</div>"
       "<div><h3>Time per phase</h3><table>{}</table></div></div>{}</section>",
-      format_field(job, "name"), render_job_state(job), render_reasons(job), render_progress(job), rows,
-      render_block_plot(job.at("blocks_by_round").get<BlockHistory>()), render_phase_times(job),
+      format_field(job, "name"), render_job_state(job), render_reasons(job), render_progress(job, hosts),
+      rows, render_block_plot(job.at("blocks_by_round").get<BlockHistory>()), render_phase_times(job),
       render_recoveries(job));
 }
 
@@ -160,42 +183,96 @@ Markup render_upload(JobService& service, const json& job) {
     }
   }
   const bool has_gap = first_missing_state < last_part.shape.state_count;
+  const Markup bar =
+      has_refusal(job) ? Markup() : format_markup("<progress value='{}'></progress>", estimate_fraction(job));
   return format_markup(
-      "<section id='job'><h2>{}: {}</h2>{}<progress value='{}'></progress>{}<p>Complete parts: {}. "
+      "<section id='job'><h2>{}: {}</h2>{}{}{}<p>Complete parts: {}. "
       "{}</p></section>",
-      format_field(job, "name"), render_job_state(job), render_reasons(job), estimate_fraction(job),
-      render_progress(job), format_count(part_count),
+      format_field(job, "name"), render_job_state(job), render_reasons(job), bar, render_progress(job),
+      format_count(part_count),
       has_gap ? fmt::format("The first {} outside them is {}.",
                             last_part.is_shard() ? "shard_index" : "state", format_count(first_missing_state))
               : "");
 }
 
-Markup render_selected_job(JobService& service, const json& jobs, const std::string& selected_name) {
-  const auto job = std::ranges::find_if(
-      jobs, [&](const json& entry) { return selected_name.empty() || entry.at("name") == selected_name; });
-  if (job == jobs.end()) {
-    return {selected_name.empty()
-                ? ""
-                : "<section id='job'><h2 class='failed'>No such job</h2><p>The job in the address "
-                  "was deleted, or never existed.</p></section>"};
+/// Returns a section with a summary of each of the first `max_count` `jobs` for which `is_included` holds, or
+/// nothing if there is none.
+Markup render_job_summaries(std::string_view section_id, std::string_view heading, std::span<const json> jobs,
+                            std::size_t max_count, bool (*is_included)(const json&), const NodeHosts& hosts) {
+  Markup summaries;
+  std::size_t count = 0;
+  for (const json& job : jobs) {
+    if (!is_included(job) || ++count > max_count) continue;
+    Markup lines = render_reasons(job);
+    if (is_running_or_stalled(job)) {
+      lines += format_markup("<p><span class='label'>Phase:</span> {}, on {} workers, after {}</p>",
+                             format_field(job, "phase"), format_field(job, "worker_count"),
+                             format_elapsed_time(job));
+      lines += render_progress(job, hosts);
+    }
+    summaries += format_markup("<div id='{}-{}'><h3>{}: {}</h3>{}</div>", section_id,
+                               format_field(job, "name"), render_job_link(job), render_job_state(job), lines);
   }
-  const json status = service.get_status(job->at("name"));
-  return status.at("state") == "uploading" ? render_upload(service, status)
-                                           : render_job_details(omit_unknown_counts(status));
+  if (count == 0) return {};
+  return format_markup("<section id='{}'><h2>{}: {}</h2><div class='summaries'>{}</div>{}</section>",
+                       section_id, heading, count, summaries,
+                       render_omitted_count(count, max_count, "dfamin jobs"));
 }
 
-Markup render_jobs(JobService& service, const std::string& selected_name) {
-  try {
-    json jobs = service.list_jobs();
-    sort_jobs(jobs);
-    Markup sections = render_selected_job(service, jobs, selected_name);
-    sections += render_job_list(jobs);
-    return sections;
-  } catch (const std::runtime_error& error) {
+struct JobListing {
+  json jobs = json::array();  ///< In the order of sort_jobs.
+  json status;                ///< Of the selected job, or else of the first one. Null if there is none.
+  Markup upload;              ///< The section of that job, if it is uploading.
+  std::string error;
+};
+
+JobListing read_job_listing(JobService& service, const std::string& selected_name) try {
+  JobListing listing{.jobs = service.list_jobs()};
+  sort_jobs(listing.jobs);
+  const auto job = std::ranges::find_if(listing.jobs, [&](const json& entry) {
+    return selected_name.empty() || entry.at("name") == selected_name;
+  });
+  if (job == listing.jobs.end()) return listing;
+  listing.status = service.get_status(job->at("name"));
+  if (listing.status.at("state") == "uploading") listing.upload = render_upload(service, listing.status);
+  return listing;
+} catch (const std::runtime_error& error) {
+  return {.error = error.what()};
+}
+
+Markup render_jobs(const JobListing& listing, const std::string& selected_name, const NodeHosts& hosts) {
+  if (!listing.error.empty()) {
     return format_markup(
         "<section id='jobs'><h2>Jobs</h2><p class='failed'>Cannot read the jobs: {}</p></section>",
-        error.what());
+        listing.error);
   }
+  const std::span<const json> jobs = listing.jobs.get_ref<const json::array_t&>();
+  const bool is_overview = selected_name.empty() && !jobs.empty();
+  Markup sections;
+  if (is_overview && std::ranges::count_if(jobs, is_running_or_stalled) > 1)
+    sections += render_job_summaries("running", "Running jobs", jobs, kMaxRunningJobCount,
+                                     is_running_or_stalled, hosts);
+  if (!listing.status.is_null()) {
+    sections += listing.status.at("state") == "uploading"
+                    ? listing.upload
+                    : render_job_details(omit_unknown_counts(listing.status), hosts);
+  } else if (!selected_name.empty()) {
+    sections +=
+        {"<section id='job'><h2 class='failed'>No such job</h2><p>The job in the address "
+         "was deleted, or never existed.</p></section>"};
+  }
+  if (is_overview)
+    sections += render_job_summaries("problems", "Other jobs with a problem", jobs.subspan(1),
+                                     kMaxProblemJobCount, has_problem, hosts);
+  if (!listing.status.is_null()) sections += render_job_trend(listing.jobs, selected_name);
+  sections += render_job_list(listing.jobs);
+  return sections;
+}
+
+NodeHosts list_node_hosts(const json& cluster) {
+  NodeHosts hosts;
+  for (const json& node : cluster.at("nodes")) hosts.emplace(node.at("id"), format_field(node, "host"));
+  return hosts;
 }
 
 double get_cpu_load(const json& node) {
@@ -269,7 +346,7 @@ Markup render_summary(const json& cluster) {
 
 std::string render_status_page(JobService& service, const std::string& selected_name) {
   // First the jobs: if reading them times out, the status of the cluster is recent enough to say why.
-  const Markup jobs = render_jobs(service, selected_name);
+  const JobListing listing = read_job_listing(service, selected_name);
   const json cluster = service.get_cluster_status();
   return format_markup(
              "<!doctype html><html lang='en'><head><meta charset='utf-8'><title>dfamin</title>"
@@ -278,7 +355,8 @@ std::string render_status_page(JobService& service, const std::string& selected_
              "<noscript><meta http-equiv='refresh' content='5'></noscript></head><body><h1>dfamin</h1>"
              "<p id='stale' hidden></p>"
              "<main>{}{}{}</main></body></html>",
-             render_summary(cluster), jobs, render_nodes(cluster))
+             render_summary(cluster), render_jobs(listing, selected_name, list_node_hosts(cluster)),
+             render_nodes(cluster))
       .source;
 }
 

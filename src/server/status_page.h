@@ -9,7 +9,8 @@
 namespace dfamin {
 
 /// Returns the HTML of all jobs and nodes, with the details of the job `selected_name` or, if that is
-/// empty, of the running or the newest one. Without a quorum it shows the nodes and the cause.
+/// empty, of the running or the newest one, and the progress or the problems of the others. Without a quorum
+/// it shows the nodes and the cause.
 std::string render_status_page(JobService& service, const std::string& selected_name);
 
 std::string_view get_status_style_sheet();

@@ -7,6 +7,23 @@ from support.browser import open_page
 from support.local_cluster import wait_until
 from support.pause_points import JobPause
 
+# The lowest contrast ratio, as WCAG 2 defines it, of each class of text and of a link with their background.
+READ_MIN_CONTRAST = r"""{
+  const getLuminance = color => color.match(/[\d.]+/g).slice(0, 3).map(value => value / 255)
+      .map(value => value <= 0.04045 ? value / 12.92 : ((value + 0.055) / 1.055) ** 2.4)
+      .reduce((sum, value, index) => sum + value * [0.2126, 0.7152, 0.0722][index], 0.05);
+  const pageBackground = getComputedStyle(document.documentElement).backgroundColor;
+  const grid = document.querySelector(".grid");
+  const samples = ["running", "complete", "stalled", "failed", "cancelled", "down"].map(
+      className => grid.appendChild(Object.assign(document.createElement("span"), {className})));
+  Math.min(...[...samples, ...document.querySelectorAll("a, th, #stale")].map(element => {
+    const {color, backgroundColor} = getComputedStyle(element);
+    const background = backgroundColor === "rgba(0, 0, 0, 0)" ? pageBackground : backgroundColor;
+    const ratio = getLuminance(color) / getLuminance(background);
+    return Math.max(ratio, 1 / ratio);
+  }));
+}"""
+
 
 def test_page_shows_jobs_and_nodes(cluster, complete_job, tmp_path):
     name = complete_job["name"]
@@ -41,12 +58,41 @@ def test_refresh_keeps_scroll_positions_and_selection_and_marks_a_stale_page(sta
         cluster.run("upload", "second", small_input)
         wait_until(lambda: "Jobs: 2" in page.get_text())
         assert page.evaluate_script(read_position) == f"200,50,{digest}"
+        page.evaluate_script("document.querySelector('#jobs .scroll').scrollLeft = 0")
         read_edge = "document.querySelector('#jobs td:nth-child({})').getBoundingClientRect().{}".format
         assert page.evaluate_script(read_edge(1, "right")) <= page.evaluate_script(read_edge(2, "left"))
         assert "out of date" not in page.get_text()
 
         cluster.stop_nodes()
         wait_until(lambda: "This page is out of date" in page.get_text())
+
+
+def test_page_keeps_names_in_view_and_the_focus_and_has_enough_contrast(start_cluster, small_input, tmp_path):
+    cluster = start_cluster(1)
+    for name in ("nightly-01", "nightly-02"):
+        cluster.run("submit", name, small_input, "--wait")
+    with open_page(cluster, "/", tmp_path) as page:
+        page.set_viewport(390, 400)
+        assert "Trend of nightly-*" in page.get_text()
+        assert page.evaluate_script("document.documentElement.scrollWidth") <= 390
+        for section in ("trend", "jobs"):
+            read_left = f"document.querySelector('#{section} a').getBoundingClientRect().left"
+            left = page.evaluate_script(read_left)
+            assert page.evaluate_script(f"{{const table = document.querySelector('#{section} .scroll');"
+                                        "table.scrollLeft = 100; table.scrollLeft}") == 100
+            assert abs(page.evaluate_script(read_left) - left) < 1
+
+        page.evaluate_script("document.querySelector('#row-nightly-01 a').focus()")
+        cluster.run("submit", "refused", tmp_path / "<b>absent.dfa", exit_code=2)
+        cluster.run("upload", "newest", small_input)
+        wait_until(lambda: "Jobs: 4" in page.get_text())
+        assert page.evaluate_script("document.activeElement.textContent") == "nightly-01"
+        assert "<b>absent.dfa" in page.evaluate_script("document.querySelector('#problems').innerText")
+
+        for scheme in ("light", "dark"):
+            page.call_method("Emulation.setEmulatedMedia",
+                             features=[{"name": "prefers-color-scheme", "value": scheme}])
+            assert page.evaluate_script(READ_MIN_CONTRAST) >= 4.5
 
 
 def test_page_of_a_paused_node_is_marked_before_its_request_times_out(start_cluster, tmp_path):
@@ -73,6 +119,12 @@ def test_refused_submit_shows_its_reason_below_newer_jobs(cluster, job_name, sma
     page = cluster.send_request("GET", f"/?job={job_name}").body.decode()
     assert "uploading, refused" in page and f"expected {'0' * 16}" in page
     assert page.index(f">{job_name}-newer</a>") < page.index(f">{job_name}</a>")
+
+
+def test_submit_without_any_upload_leaves_its_reason(cluster, job_name, small_input):
+    cluster.run("submit", job_name, "--expect-input-digest", "0" * 16, exit_code=2)
+    assert "nothing was uploaded" in cluster.send_request("GET", f"/?job={job_name}").body.decode()
+    assert cluster.run_json("submit", job_name, small_input, "--wait")["reason"] is None
 
 
 def test_page_shows_the_parts_of_an_uploading_job(cluster, job_name, tmp_path):
