@@ -24,6 +24,8 @@ REQUIRED_COVERAGE = {
     "jumps_and_priorities": ["trigger jump"],
     "interrupted_renumbering": ["trigger renumbering", "trigger restoration"],
     "damaged_scratch": ["recoveries from damaged scratch files", "trigger stolen_task"],
+    "interrupted_grouping": ["jobs of shard files", "trigger record_shuffle"],
+    "wide_ids": ["jobs with 64-bit IDs", "trigger jump"],
     "unequal1": ["workers of epochs with unequal shares"],
     "spill6": ["scratch files"],
     "memory1": ["recoveries for lack of memory"],

@@ -20,6 +20,8 @@ def count_coverage(history: History) -> Counter[str]:
         counts["jobs"] += 1
         counts["jobs seen stalled"] += any(status["state"] == "stalled" for status in statuses)
         counts["jobs recomputed"] += any(status["attempt"] > 1 for status in statuses)
+        counts["jobs of shard files"] += any(status.get("shard_count") for status in statuses)
+        counts["jobs with 64-bit IDs"] += any(status.get("id_bits") == 64 for status in statuses)
         counts["other inputs refused"] += sum(reply.command == "submit_other_input"
                                               and reply.exit_code == BAD_INPUT_EXIT_CODE
                                               for reply in job.replies)

@@ -26,7 +26,8 @@ COMMANDS_WITH_JOB_ID = ("upload", "submit", "wait", "download")
 class JobClient:
     def __init__(self, client: RecordingClient, workloads: Sequence[Workload], seed: str,
                  abort: threading.Event, max_priority: int = 0,
-                 worker_counts: Sequence[int] = DEFAULT_WORKER_COUNTS) -> None:
+                 worker_counts: Sequence[int] = DEFAULT_WORKER_COUNTS,
+                 submit_options: Sequence[str] = ()) -> None:
         """Once `abort` is set, the client repeats no command."""
         self.last_completed_job_start_time = 0.0
         self.job_start_lock = threading.Lock()  # Its holder keeps the client from starting another job.
@@ -37,8 +38,9 @@ class JobClient:
         self._identity_random = random.Random(f"{seed}/identity")
         self._max_priority = max_priority
         self._worker_counts = worker_counts
+        self._submit_options = submit_options
         self._abort = abort
-        self._retained_jobs: list[str] = []
+        self._retained_jobs: dict[str, Workload] = {}
         self._ambiguous_job_digests: dict[str, str] = {}  # Of the jobs that were offered another input.
         self._job_id_options: dict[str, list[object]] = {}  # Of the jobs that `create` made.
 
@@ -47,8 +49,8 @@ class JobClient:
         try:
             for index in itertools.takewhile(lambda _: not healed.is_set(), itertools.count()):
                 self._run_job(f"{self._client.name}-{index}", self._random.choice(self._workloads))
-            for job in self._retained_jobs:
-                self._download_result(job)
+            for job, workload in self._retained_jobs.items():
+                self._download_result(job, workload)
         except TimeoutError as error:
             self._client.history.record_event("timeout", condition=str(error))
 
@@ -65,14 +67,14 @@ class JobClient:
             self._repeat_command("cancel", job)
         if self._wait_for_end(job) != "complete":
             return
-        self._download_result(job)
+        self._download_result(job, workload)
         self.last_completed_job_start_time = start_time
         self._submit_other_input(job, workload)
         if self._random.random() < DELETE_PROBABILITY:
             self._repeat_command("delete", job)
             self._run_command("download", job, *make_download_options(), "--retry-timeout", 0)
         else:
-            self._retained_jobs.append(job)
+            self._retained_jobs[job] = workload
 
     def _create_job(self, job: str, workload: Workload) -> None:
         """A part of another input may arrive before `create`, which drops it, and after it."""
@@ -103,7 +105,7 @@ class JobClient:
                                      recorded_command="submit_unidentified")
         is_identified = job in self._job_id_options or len(parts) == len(workload.parts)
         digest_option = ["--expect-input-digest", workload.expected["fields"]["input_digest"]]
-        self._repeat_command("submit", job, *parts, "--workers", worker_count,
+        self._repeat_command("submit", job, *parts, "--workers", worker_count, *self._submit_options,
                              *([] if is_identified else digest_option),
                              *(["--priority", priority] if priority else []),
                              *self._choose_transfer_options())
@@ -122,9 +124,9 @@ class JobClient:
                 return status["state"]
             self._delay_retry(f"job {job} ends")
 
-    def _download_result(self, job: str) -> None:
+    def _download_result(self, job: str, workload: Workload) -> None:
         for part in DOWNLOAD_PARTS:
-            self._repeat_command("download", job, *make_download_options(*part),
+            self._repeat_command("download", job, *make_download_options(*part), *workload.download_options,
                                  *self._choose_transfer_options())
 
     def _choose_transfer_options(self) -> list[object]:

@@ -10,7 +10,7 @@ from pathlib import Path
 from ..history import HistoryWriter, Status
 from .client_config import copy_config, list_endpoints
 from .recording_client import RecordingClient
-from .workloads import make_download_options
+from .workloads import LABEL_TABLE_OPTIONS, make_download_options
 
 POLL_INTERVAL_SECONDS = 0.4
 EARLY_DOWNLOAD_PROBABILITY = 0.15
@@ -53,6 +53,7 @@ def observe_cluster(config_file: Path, history: HistoryWriter, seed: str, stop: 
                     # A missing digest must not be the reason for the refusal.
                     options = (["--expect-input-digest", status["input_digest"]]
                                if status.get("refused_input") or status.get("unconfirmed_upload") else [])
+                    options += LABEL_TABLE_OPTIONS if status.get("shard_count") else ()
                     client.run_command("download", status["name"], *make_download_options(), *options,
                                        "--retry-timeout", 0, "--threads", 1)
         if statuses and generator.random() < UNAUTHORIZED_COMMAND_PROBABILITY:

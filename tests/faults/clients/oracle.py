@@ -31,13 +31,14 @@ def select_part(content: bytes, row_size: int, part_index: int, part_count: int)
     return first_state, content[first_state * row_size:end_state * row_size]
 
 
-def slice_result(table: bytes, state_map: bytes, part_index: int, part_count: int) -> tuple[bytes, bytes]:
+def slice_result(table: bytes, state_map: bytes, part_index: int, part_count: int,
+                 map_entry_size: int = WORD_SIZE) -> tuple[bytes, bytes]:
     """Returns one of `part_count` equal ranges of a result file, and of its state map."""
     header_fields = HEADER.unpack_from(table)[:-2]
     row_size = (header_fields[2] + 1) * WORD_SIZE
     first_state, rows = select_part(table[HEADER.size:], row_size, part_index, part_count)
     return (HEADER.pack(*header_fields, first_state, len(rows) // row_size) + rows,
-            select_part(state_map, WORD_SIZE, part_index, part_count)[1])
+            select_part(state_map, map_entry_size, part_index, part_count)[1])
 
 
 def find_reachable_states(rows: Rows, start_state: int) -> list[int]:

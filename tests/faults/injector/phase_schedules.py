@@ -60,6 +60,17 @@ SWITCH_SCHEDULE = Schedule(
             FaultStep("kill", "one", "worker", "late_index_round")),
     workloads=("mixed --states 8400000 --symbols 4 --depth 3000 --seed 2",),
     cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=120)
+SHARD_SCHEDULE = Schedule(
+    28, 3, (FaultStep("kill", "one", "committer", "record_shuffle"),
+            FaultStep("kill", "one", "worker", "label_numbering"),
+            FaultStep("kill", "one", "committer", "grouping_check")),
+    workloads=("ids --states 40000 --symbols 16 --reduction 2 --shard-layout target",),
+    cluster_options=TRACED_CLUSTER, trigger_timeout_seconds=60)
+WIDE_ID_SCHEDULE = Schedule(
+    29, 3, (FaultStep("kill", "one", "committer", "jump"),
+            FaultStep("kill", "one", "worker", "verification")),
+    workloads=(JUMP_WORKLOAD,), cluster_options=TRACED_CLUSTER, trigger_timeout_seconds=60,
+    submit_options=("--id-bits", "64"))
 
 
 def generate_step(generator: random.Random, trigger: str, max_delay_seconds: float) -> FaultStep:

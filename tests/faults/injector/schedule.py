@@ -61,6 +61,7 @@ class Schedule:
     trigger_timeout_seconds: float = 8  # Then the fault starts without its trigger.
     client_count: int = 2  # Each has one job at a time.
     worker_counts: tuple[int, ...] = DEFAULT_WORKER_COUNTS  # Each job asks for a random one of them.
+    submit_options: tuple[str, ...] = ()
 
 
 def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:

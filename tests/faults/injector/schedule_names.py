@@ -11,9 +11,9 @@ from .cluster_schedules import (ADJACENT_FAULTS, SCATTERED_FAULTS, generate_conc
                                 generate_replacement_schedule, generate_unequal_schedule,
                                 generate_upgrade_schedule)
 from .long_schedule import generate_long_schedule
-from .phase_schedules import (JUMP_SCHEDULE, OUTPUT_SCHEDULE, RENUMBERING_SCHEDULE, SPLIT_SCHEDULE,
-                              SWITCH_SCHEDULE, generate_checkpoint_schedule, generate_closure_schedule,
-                              generate_frequent_schedule, generate_phase_schedule,
+from .phase_schedules import (JUMP_SCHEDULE, OUTPUT_SCHEDULE, RENUMBERING_SCHEDULE, SHARD_SCHEDULE,
+                              SPLIT_SCHEDULE, SWITCH_SCHEDULE, WIDE_ID_SCHEDULE, generate_checkpoint_schedule,
+                              generate_closure_schedule, generate_frequent_schedule, generate_phase_schedule,
                               generate_renumbering_schedule, generate_stealing_schedule,
                               generate_sweep_schedule)
 from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
@@ -79,6 +79,8 @@ NAMED_SCHEDULES = {
     "interrupted_output": OUTPUT_SCHEDULE,
     "interrupted_split": SPLIT_SCHEDULE,
     "interrupted_switch": SWITCH_SCHEDULE,
+    "interrupted_grouping": SHARD_SCHEDULE,
+    "wide_ids": WIDE_ID_SCHEDULE,
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
                                          FaultStep("kill", "one", "worker", "commit", 0, True)),
                                   starts_jobs_during_repair=True),

@@ -164,7 +164,7 @@ def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory
     config_file = testbed.config_file if schedule.clients_use_voters else testbed.non_voter_config_file
     with run_clients(config_file, testbed.history, workloads, schedule.seed, schedule.client_count,
                      observer_config_file=testbed.config_file, max_priority=schedule.max_priority,
-                     worker_counts=schedule.worker_counts) as clients:
+                     worker_counts=schedule.worker_counts, submit_options=schedule.submit_options) as clients:
         runner = ScheduleRunner(testbed, clients, schedule)
         try:
             poll_until(testbed.refresh_cluster_status, "the cluster has a coordinator")
