@@ -34,10 +34,10 @@ job=${4:-$job}; save_run; read_jobs
 test_status '(.state | IN("failed", "cancelled")) or .data_status == "lost" or .is_digest_ambiguous' &&
   { job=$new_job; save_run; read_jobs; }
 if [ "$input" = --uploaded ]; then
-  until test_status '. and (.state != "uploading" or .state_count > 0 and .finished_state_count == .state_count)'; do
+  until test_status '. and (.state != "uploading" or .shard_count and .finished_shard_count == .shard_count
+      or .state_count > 0 and .finished_state_count == .state_count)'; do
     sleep 1; if test_status .; then status=$(run_dfamin status "$job" --json); else read_jobs; fi
-  done
-  set -- ${NIGHTLY_JOB_ID:+--job-id "$NIGHTLY_JOB_ID"}
+  done; set -- ${NIGHTLY_JOB_ID:+--job-id "$NIGHTLY_JOB_ID"}
 elif test_status ".job_id == $job_id or .input_digest == \$digest or (\$job | endswith(\$digest))
     and (.finished_at or .refused_input | not)"; then # All runs of an input share the job that has its digest.
   job_id=$(query_status '.job_id // ""'); set -- "$input" ${job_id:+--job-id "$job_id"}

@@ -73,6 +73,14 @@ def test_nightly_run_waits_for_the_parts_of_other_machines(cluster, job_name, pa
     assert cluster.run_json("info", output)["state_count"] == 7
 
 
+def test_nightly_run_submits_uploaded_shard_files(cluster, job_name, tmp_path):
+    shard, output = tmp_path / "input.shard", tmp_path / "minimal.dfz"
+    report = cluster.run_json("generate", "ids", "--states", 1000, "-o", shard)
+    cluster.run("upload", job_name, shard)
+    assert run_nightly(cluster, "--uploaded", report["digest_share"], output, job_name) == 0
+    assert cluster.run_json("info", output)["state_count"] == report["minimal_state_count"]
+
+
 def test_nightly_run_keeps_the_last_dated_jobs(start_cluster, parts, digest, tmp_path):
     cluster = start_cluster(1)
     for name in ("nightly-2020-01-02", "nightly-2020-01-01", "nightly-test"):
