@@ -40,13 +40,18 @@ function(dfamin_add_id_module)
   target_compile_definitions(dfamin_${name}_id64 PRIVATE DFAMIN_ID_BITS=64 DFAMIN_REJECTS_NARROWING)
 endfunction()
 
-# dfamin_add_test(NAME SOURCES ... LIBRARIES ...) defines the GoogleTest program NAME_test. CTest runs each of its
-# tests in a separate process, as NAME.SUITE.TEST.
+# dfamin_add_test(NAME [LONG_TESTS FILTER] SOURCES ... LIBRARIES ...) defines the GoogleTest program NAME_test. CTest runs
+# each of its tests in a separate process, as NAME.SUITE.TEST. Those that match the GoogleTest FILTER start first.
 function(dfamin_add_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "SOURCES;LIBRARIES")
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "LONG_TESTS" "SOURCES;LIBRARIES")
   add_executable(${name}_test ${ARG_SOURCES})
   target_include_directories(${name}_test PRIVATE "${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_test PRIVATE ${ARG_LIBRARIES} GTest::gmock GTest::gtest_main)
   add_dependencies(unit_tests ${name}_test)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  set(options TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  if(ARG_LONG_TESTS)
+    gtest_discover_tests(${name}_test ${options} TEST_FILTER "${ARG_LONG_TESTS}" PROPERTIES COST 1000)
+    list(APPEND options TEST_FILTER "-${ARG_LONG_TESTS}")
+  endif()
+  gtest_discover_tests(${name}_test ${options})
 endfunction()

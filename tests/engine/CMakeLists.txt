@@ -1,4 +1,5 @@
 dfamin_add_test(engine
+  LONG_TESTS "EngineProperty.*:SweepRounds.*"
   SOURCES edge_index_test.cpp id_width_test.cpp
     input_hash_test.cpp jump_test.cpp known_faults_test.cpp local_engine_test.cpp property_test.cpp
     reachability_test.cpp renumbering_progress_test.cpp renumbering_test.cpp row_sort_test.cpp

@@ -3,6 +3,7 @@ target_include_directories(verify_test_proofs PUBLIC "${PROJECT_SOURCE_DIR}")
 target_link_libraries(verify_test_proofs PUBLIC dfamin_verify GTest::gmock)
 
 dfamin_add_test(verify
+  LONG_TESTS "*.AgreesWithNaiveCheckerOnTheLargestPieces/*"
   SOURCES
     dense_rows_test.cpp
     equations_test.cpp
