@@ -14,7 +14,7 @@ CORE_SLOTS = pytest.StashKey[CoreSlots]()
 EVIDENCE = pytest.StashKey[EvidenceCollector]()
 HAS_FAILED = pytest.StashKey[bool]()
 SHARED_FIXTURES = {"dfamin", "cluster"}
-PRIVATE_CLUSTER_NAMES = {"start_cluster", "start_small_cluster", "LocalCluster", "MachineCluster"}
+PRIVATE_CLUSTER_NAMES = {"start_cluster", "start_small_cluster", "LocalCluster"}
 
 
 def get_run_directory(config):
@@ -43,12 +43,22 @@ def is_compute_bound(item):
 
 
 def pytest_collection_modifyitems(items):
-    """The tests that are usually long come first, so that all processes end at about the same time."""
+    """The tests that are usually long come first, so that all processes end at about the same time. Those
+    with `needs_low_load` precede the tests of `MachineCluster`, which mostly wait."""
     def is_short(item):
         return (not SHARED_FIXTURES.isdisjoint(item.fixturenames)
                 and PRIVATE_CLUSTER_NAMES.isdisjoint([*item.fixturenames, *vars(item.module)]))
 
-    items.sort(key=lambda item: (not is_compute_bound(item), is_short(item)))
+    def get_stage(item):
+        if item.get_closest_marker("needs_low_load"):
+            return 2
+        if is_compute_bound(item):
+            return 0
+        if "MachineCluster" in vars(item.module):
+            return 3
+        return 4 if is_short(item) else 1
+
+    items.sort(key=get_stage)
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -12,6 +12,9 @@ from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, get_
 SEEDS = ("unequal1", "checkpoint3", "frequent2", "zone1", "tenth1", "adjacent1", "spill6", "renumber4",
          "relay5", "steal2", "sweep2", "phase1", "closure1", "burst1", "long6", "disk1", "memory1", "1", "11",
          "replace1", "concurrent1", "rebuild104")
+# Their progress checks take most of the limit if the host of a virtual machine steals processor time, which
+# it does while all cores are busy.
+LOW_LOAD_SEEDS = ("unequal1", "frequent2")
 UPGRADE_SEED = "upgrade1"
 MAX_LIGHT_NODE_COUNT = 7
 EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1, "tolerated_reboot_overlap": 1}
@@ -40,7 +43,8 @@ def mark_schedule(name):
     schedule = get_schedule(name)
     is_light = (schedule.workloads == DEFAULT_WORKLOADS and schedule.node_count <= MAX_LIGHT_NODE_COUNT
                 and schedule.cluster_options.thread_count == 1 and schedule.client_count == 2)
-    return pytest.param(name, marks=[] if is_light else [pytest.mark.compute_bound])
+    marks = [] if is_light else [pytest.mark.compute_bound]
+    return pytest.param(name, marks=[*marks, pytest.mark.needs_low_load] if name in LOW_LOAD_SEEDS else marks)
 
 
 @pytest.fixture(scope="module")
