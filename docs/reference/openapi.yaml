@@ -36,7 +36,7 @@ paths:
       security: []
       responses:
         "200": {description: The node has a quorum and serves jobs., content: {text/plain: {}}}
-        "503": {description: "It has no quorum, drains, is on standby or is removed.", content: {text/plain: {}}}
+        "503": {description: "It has no quorum, drains, is joining, is on standby or is removed.", content: {text/plain: {}}}
         default: *error
   /metrics:
     get:
@@ -587,10 +587,10 @@ components:
             required: [id, healthy]
             properties:
               id: {type: integer}
-              healthy: {type: boolean, description: The node holds its lease and is not removed. Only `state` says whether it replies.}
+              healthy: {type: boolean, description: The node holds its lease and is neither removed nor `joining`. Only `state` says whether it replies.}
               state:
-                description: A `silent` node did not reply within a second. A `down` node has lost its lease.
-                enum: [healthy, silent, down, never-started, no-quorum, standby, removed]
+                description: The records of a `joining` node count in no majority yet. A `silent` node did not reply within a second. A `down` node has lost its lease.
+                enum: [healthy, joining, silent, down, never-started, no-quorum, standby, removed]
               version: {type: string, description: "Of the program, when the node last registered. Absent if unknown."}
               has_lease: {type: boolean, description: "The node is registered, even if it is removed or on standby."}
               standby: {type: boolean, description: The node runs another version than the cluster.}

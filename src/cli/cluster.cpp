@@ -60,13 +60,16 @@ struct ClusterArguments {
   }
 };
 
-/// Whether `node` accepts jobs, knows the voters and sees all of `nodes` alive, or is removed.
+/// Whether `node` is admitted, accepts jobs, knows the voters and sees all of `nodes` alive, or is removed.
 bool is_node_ready(ClientConfig client, const NodeConfig& node,
                    const std::map<NodeId, NodeConfig>& nodes) try {
   client.endpoints = {node.address.get_api_url()};
   const json status = ApiClient(client, {.timeout = 0ms}).get_cluster_status();
   const std::size_t alive_count = std::ranges::count_if(status.at("nodes"), [&](const json& entry) {
-    return nodes.contains(entry.at("id")) && (entry.at("healthy") || entry.at("removed"));
+    // The field `healthy` is also true for a node that has not replied, and so may not be admitted.
+    const bool is_healthy =
+        entry.at("id") == node.address.id ? entry.at("state") == "healthy" : entry.at("healthy").get<bool>();
+    return nodes.contains(entry.at("id")) && (is_healthy || entry.at("removed"));
   });
   return accepts_jobs(status) && alive_count == nodes.size();
 } catch (const UnavailableError& error) {

@@ -12,12 +12,13 @@ namespace {
 using nlohmann::json;
 
 /// Without a quorum the leases in the view are out of date, and only a reply shows that a node runs.
-std::string_view get_node_state(const NodeInfo& node, bool is_connected, bool has_replied) {
+std::string_view get_node_state(const NodeInfo& node, bool is_connected, const NodeStatus* status) {
   if (node.removed) return "removed";
-  if (!is_connected) return has_replied ? "no-quorum" : "silent";
+  if (!is_connected) return status != nullptr ? "no-quorum" : "silent";
   if (node.incarnation == 0) return "never-started";
   if (!node.alive) return node.standby ? "standby" : "down";
-  return has_replied ? "healthy" : "silent";
+  if (status == nullptr) return "silent";
+  return status->is_admitted ? "healthy" : "joining";
 }
 
 nlohmann::json describe_node(const NodeInfo& node) {
@@ -127,8 +128,10 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
     // Only equal programs connect, whereas a node's record may be missing or out of date.
     if (statuses.contains(node_id) && !is_connected) node.version = context.config.program_version;
     json& description = nodes.emplace_back(describe_node(node));
-    if (statuses.contains(node_id)) description.update(describe_status(statuses.at(node_id)));
-    description["state"] = get_node_state(node, is_connected, statuses.contains(node_id));
+    const NodeStatus* status = statuses.contains(node_id) ? &statuses.at(node_id) : nullptr;
+    if (status != nullptr) description.update(describe_status(*status));
+    if (status != nullptr && !status->is_admitted) description["healthy"] = false;
+    description["state"] = get_node_state(node, is_connected, status);
     if (is_connected && job_names.contains(node_id)) description["job"] = job_names.at(node_id);
     if (!is_connected)
       description.update({{"healthy", false}, {"has_lease", false}, {"fully_redundant", false}});

@@ -25,7 +25,7 @@ Node::Node(NodeConfig config)
       mirror_(membership_),
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
       worker_(context_, groups_),
-      status_poller_(context_),
+      status_poller_(context_, [this] { return record_store_.get_activity().is_admitted; }),
       scheduler_(context_, worker_, write_barrier_, status_poller_,
                  [this](const Job& job) {
                    return get_audit_record(membership_).get_readability(job) == Readability::kLost;
@@ -64,7 +64,7 @@ bool Node::can_stop() const {
 
 bool Node::is_healthy() const {
   return membership_.is_connected() && membership_.get_view()->is_healthy(config_.address.id) &&
-         !worker_.is_draining();
+         record_store_.get_activity().is_admitted && !worker_.is_draining();
 }
 
 void Node::collect_garbage() {

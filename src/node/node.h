@@ -39,7 +39,7 @@ class Node {
   bool can_stop() const;
 
  private:
-  /// Whether the node serves requests about jobs, and is not about to stop.
+  /// Whether the node serves requests about jobs, counts in majorities, and is not about to stop.
   bool is_healthy() const;
   void collect_garbage();
   void run_coordinator_maintenance();

@@ -12,6 +12,7 @@ std::string find_node_obstacle(const ClusterView& view, const std::map<NodeId, N
     if (!statuses.contains(node_id)) return "no reply";
     if (!statuses.at(node_id).storage.is_fully_redundant)
       return statuses.at(node_id).storage.redundancy_obstacle;
+    if (!statuses.at(node_id).is_admitted) return "its job records count in no majority yet";
   }
   // While voters move, the quorum may still depend on one rack.
   return node.voter == view.desired_voters.contains(node_id) ? "" : "an etcd vote is moving";

@@ -17,6 +17,7 @@ bool has_ended(const JobHeader& header) { return header.stage >= RecordStage::kE
 RecordStore::RecordStore(RecordLog& log, std::uint64_t incarnation)
     : log_(log), incarnation_(incarnation), content_(log.load_content()), saved_state_(content_.state) {
   has_records_ = content_.has_records();
+  is_admitted_ = content_.state.is_admitted();
   mark_all_ends_unpublished();
 }
 
@@ -51,7 +52,8 @@ PublishReply RecordStore::handle_publication(const PublishRequest& request) {
   }
   reply.promise = content_.state.promise;
   reply.digest = records.get_digest();
-  if (!content_.state.is_admitted()) reply.unadmitted_incarnation = incarnation_;
+  is_admitted_ = content_.state.is_admitted();
+  if (!is_admitted_) reply.unadmitted_incarnation = incarnation_;
   if (reply.digest != request.digest) {
     reply.inventory = {records.get_members(), records.get_latest_revision(), records.get_placement_digest(),
                        records.get_cluster_digest(), records.get_job_digests()};

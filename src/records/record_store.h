@@ -49,6 +49,7 @@ struct StoreActivity {
   std::uint64_t completion_count = 0;  ///< Of the requests that showed a further completed publication.
   std::uint64_t refusal_count = 0;
   bool has_records = false;  ///< See StoreContent.
+  bool is_admitted = false;  ///< See StoreState.
 };
 
 /// A member's records. What a method returns is durable; if the disk fails, it throws the error of the
@@ -88,7 +89,9 @@ class RecordStore {
   Revision get_published_revision() const;
 
   /// Does not block.
-  StoreActivity get_activity() const { return {completion_count_, refusal_count_, has_records_}; }
+  StoreActivity get_activity() const {
+    return {completion_count_, refusal_count_, has_records_, is_admitted_};
+  }
 
   /// Returns the ended and deleted jobs whose record a majority is known to have synced.
   std::vector<JobHeader> list_published_ends() const;
@@ -112,6 +115,7 @@ class RecordStore {
   std::atomic<std::uint64_t> completion_count_ = 0;
   std::atomic<std::uint64_t> refusal_count_ = 0;
   std::atomic<bool> has_records_ = false;
+  std::atomic<bool> is_admitted_ = false;
   mutable std::mutex mutex_;  ///< Guards the members below, and `log_`.
   StoreContent content_;
   StoreState saved_state_;

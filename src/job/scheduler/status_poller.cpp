@@ -32,8 +32,10 @@ std::uint64_t compute_token_digest(const AccessTokens& tokens) {
 
 }  // namespace
 
-StatusPoller::StatusPoller(const NodeContext& node)
-    : node_(node), sampling_task_("sampling the load", kSampleInterval, [this] { sample_process(); }) {
+StatusPoller::StatusPoller(const NodeContext& node, std::function<bool()> is_admitted)
+    : node_(node),
+      is_admitted_(std::move(is_admitted)),
+      sampling_task_("sampling the load", kSampleInterval, [this] { sample_process(); }) {
   set_tokens(node_.config.tokens);
   serve_calls(node_.transport, kNodeStatusMethod, [this] { return get_local_status(); });
 }
@@ -47,7 +49,8 @@ NodeStatus StatusPoller::get_local_status() const {
   for (const auto& [name, job] : snapshot->jobs) unknown_job_ids.erase(job->id);
   return {storage,         storage.free_bytes / node_.config.nodes_per_host,
           resident_bytes_, cpu_load_,
-          token_digest_,   std::move(unknown_job_ids)};
+          token_digest_,   std::move(unknown_job_ids),
+          is_admitted_()};
 }
 
 void StatusPoller::set_tokens(const AccessTokens& tokens) { token_digest_ = compute_token_digest(tokens); }

@@ -18,12 +18,14 @@ struct NodeStatus {
   double cpu_load = 0;              ///< Cores that the process used in the last seconds.
   std::uint64_t token_digest = 0;   ///< Equal on nodes that accept the same tokens. Not for clients.
   std::set<JobId> unknown_job_ids;  ///< Of the stored fragments whose job the node's mirror lacks.
+  bool is_admitted = false;         ///< Its record store counts in majorities.
 };
 
 /// Serves the status of this node to its peers, and asks for theirs. Thread-safe.
 class StatusPoller {
  public:
-  explicit StatusPoller(const NodeContext& node);
+  /// `is_admitted` must not block.
+  StatusPoller(const NodeContext& node, std::function<bool()> is_admitted);
   ~StatusPoller();
 
   NodeStatus get_local_status() const;
@@ -43,6 +45,7 @@ class StatusPoller {
   void sample_process();
 
   NodeContext node_;
+  const std::function<bool()> is_admitted_;
   std::mutex mutex_;  ///< Guards the next three members.
   std::map<NodeId, NodeStatus> statuses_;
   Clock::time_point poll_start_time_;
