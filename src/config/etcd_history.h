@@ -17,6 +17,10 @@ struct EtcdHistory {
   bool contains(const EtcdHistory& other) const {
     // The survivor of an abandoned recovery of release 0.4.0 has a higher counter.
     if (other.has_stored_records() && !has_stored_records()) return false;
+    // See VoterList::get_required_history.
+    if (has_stored_records() && !other.has_stored_records() &&
+        !member_changes.covers_node_ids(other.member_changes.node_id_count))
+      return false;
     if (generation == other.generation) return member_changes.contains(other.member_changes);
     return generation > other.generation &&
            (generation.nonce == 0 || member_changes.continues(other.generation, other.member_changes));

@@ -21,12 +21,27 @@ struct VoterList {
     return full_history;
   }
 
+  /// Until the records are stored, only the databases of these voters have the jobs. So a history that lacks
+  /// the ID of one is a fork from before a growth, and must not replace them. 0 once the records are stored.
+  std::uint64_t get_required_id_count() const {
+    if (revision <= 0 || addresses.empty() || history.has_stored_records()) return 0;
+    return std::uint64_t{std::ranges::max(addresses, {}, &NodeAddress::id).id} + 1;
+  }
+
+  /// What a history must contain to continue that of these voters.
+  EtcdHistory get_required_history() const {
+    EtcdHistory required_history = history;
+    if (!history.has_stored_records())
+      required_history.member_changes.node_id_count = get_required_id_count();
+    return required_history;
+  }
+
   /// False in both directions for the lists of two forks that have each changed their members.
   bool supersedes(const VoterList& other) const {
     // Voters that were rolled back and then upgraded have a member list, which the later voters lack.
     if (!other.history.has_stored_records() && history.generation.nonce == 0 && revision < other.revision)
       return false;
-    return get_full_history().may_follow(other.revision) && history.contains(other.history) &&
+    return get_full_history().may_follow(other.revision) && history.contains(other.get_required_history()) &&
            (!other.history.contains(history) || revision > other.revision);
   }
 };

@@ -19,6 +19,15 @@ struct MemberChanges {
   std::uint64_t next_id = 0;       ///< Of the change that has begun, or 0.
   /// That of the operator's latest rebuild, which has overruled the changes of all earlier generations.
   Generation settled_generation;
+  /// Above the ID of each node that was a member, or was known at the first member list. 0 if unknown.
+  std::uint64_t node_id_count = 0;
+  /// Of etcd before the first member list. No earlier release has written a later one. 0 if unknown.
+  std::int64_t migration_revision = 0;
+
+  /// False for a fork from before a growth to `required_id_count` node IDs.
+  bool covers_node_ids(std::uint64_t required_id_count) const {
+    return node_id_count == 0 || node_id_count >= required_id_count;
+  }
 
   void add_change(std::uint64_t id) {
     ++count;
@@ -52,7 +61,8 @@ struct MemberChanges {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Generation, counter, nonce)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberChanges, count, ids, next_id, settled_generation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberChanges, count, ids, next_id, settled_generation,
+                                                node_id_count, migration_revision)
 
 /// The etcd key whose JSON value is the MemberChanges.
 inline constexpr const char* kMemberChangesKey = "mirrored/cluster/v1/member-changes";

@@ -38,7 +38,9 @@ bool DiscardedDatabase::needs_rebuild(RecordStore& store) {
   if (Clock::now() < next_check_time_ || !has_file) return false;
   next_check_time_ = Clock::now() + kRetryInterval;
   std::vector<StoredJob> heads;
+  Revision migration_revision = 0;
   const PlacementRecord placement = store.read_content([&](const StoreContent& content) {
+    migration_revision = content.records.get_members().changes.migration_revision;
     for (const auto& [job_id, job] : content.records.get_jobs()) {
       heads.push_back({job.header});
       if (job.entries.contains(kHeadKey)) heads.back().entries[kHeadKey] = job.entries.at(kHeadKey);
@@ -46,7 +48,7 @@ bool DiscardedDatabase::needs_rebuild(RecordStore& store) {
     return content.records.get_placement();
   });
   std::vector<std::string> lost_names;
-  if (!select_jobs(heads, placement, lost_names).empty()) return true;
+  if (!select_jobs(heads, placement, migration_revision, lost_names).empty()) return true;
   if (lost_names.empty()) {
     std::filesystem::remove(path_);
     next_check_time_ = {};
@@ -74,7 +76,8 @@ void DiscardedDatabase::rescue_jobs(RebuiltRecords& records) const {
   std::vector<std::string> lost_names;
   std::vector<StoredJob> jobs;
   try {
-    jobs = select_jobs(records.jobs, records.placement, lost_names);
+    jobs =
+        select_jobs(records.jobs, records.placement, records.members.changes.migration_revision, lost_names);
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());  // The rebuild goes on, and needs_rebuild reads the file again.
   }
@@ -86,8 +89,10 @@ void DiscardedDatabase::rescue_jobs(RebuiltRecords& records) const {
 
 std::vector<StoredJob> DiscardedDatabase::select_jobs(std::span<const StoredJob> cluster_jobs,
                                                       const PlacementRecord& placement,
+                                                      Revision migration_revision,
                                                       std::vector<std::string>& lost_names) const {
-  ExclusiveJobs exclusive = find_exclusive_jobs(read_discarded_heads(path_), cluster_jobs);
+  ExclusiveJobs exclusive =
+      find_exclusive_jobs(read_discarded_heads(path_), cluster_jobs, migration_revision);
   lost_names = std::move(exclusive.unrescued_names);
   if (exclusive.jobs.empty() || locates_discarded_jobs(path_, placement)) return std::move(exclusive.jobs);
   for (const StoredJob& job : exclusive.jobs) lost_names.push_back(job.header.name);

@@ -26,7 +26,7 @@ class DiscardedDatabase {
  private:
   /// Returns the exclusive jobs that `placement` locates, and adds the names of all others to `lost_names`.
   std::vector<StoredJob> select_jobs(std::span<const StoredJob> cluster_jobs,
-                                     const PlacementRecord& placement,
+                                     const PlacementRecord& placement, Revision migration_revision,
                                      std::vector<std::string>& lost_names) const;
 
   const NodeId node_id_;

@@ -56,12 +56,14 @@ void add_entries(const DatabaseContent& database, StoredJob& job) {
 
 }  // namespace
 
-ExclusiveJobs find_exclusive_jobs(const DatabaseContent& heads, std::span<const StoredJob> cluster_jobs) {
+ExclusiveJobs find_exclusive_jobs(const DatabaseContent& heads, std::span<const StoredJob> cluster_jobs,
+                                  Revision migration_revision) {
   std::vector<StoredJob> jobs;
   jobs.reserve(heads.entries.size());
   for (const auto& [key, head] : heads.entries) jobs.push_back(decode_stored_head(head));
   const std::vector<JobIdentity> identities(cluster_jobs.begin(), cluster_jobs.end());
-  const JobId divergence = find_divergence(jobs, heads.revision, identities);
+  JobId divergence = find_divergence(jobs, heads.revision, identities);
+  if (migration_revision > 0) divergence = std::min(divergence, static_cast<JobId>(migration_revision) + 1);
   ExclusiveJobs exclusive;
   for (const StoredJob& job : jobs) {
     const JobIdentity own(job);

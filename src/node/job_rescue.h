@@ -18,8 +18,9 @@ struct ExclusiveJobs {
 
 /// Compares the job records of a discarded database with `cluster_jobs`, of which only the heads are used. A
 /// job that an earlier release has deleted has no tombstone, so an absent one counts only if the database has
-/// diverged, and does not merely lag.
-ExclusiveJobs find_exclusive_jobs(const DatabaseContent& heads, std::span<const StoredJob> cluster_jobs);
+/// diverged, and does not merely lag. It has if the job is later than the MemberChanges::migration_revision.
+ExclusiveJobs find_exclusive_jobs(const DatabaseContent& heads, std::span<const StoredJob> cluster_jobs,
+                                  Revision migration_revision = 0);
 
 /// Adds `jobs`, a result of find_exclusive_jobs, with all their keys in `database`. Each replaces its own
 /// unfinished upload, and any other with its ID. It becomes NAME.recovered-ID if another job has its name.

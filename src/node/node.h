@@ -52,7 +52,7 @@ class Node {
   RecordStore record_store_{record_log_, absl::BitGen()() | 1};
   Membership membership_;
   RebuildService rebuild_service_{config_, transport_, membership_, record_store_};
-  MemberService member_service_{transport_, record_store_};
+  MemberService member_service_{transport_, membership_, record_store_};
   PeerConnector connector_{config_, transport_, membership_};
   WriteBarrier write_barrier_{config_, transport_, membership_};
   EtcdPlacementRegister placement_register_;

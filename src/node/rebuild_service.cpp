@@ -57,6 +57,7 @@ RebuildService::RebuildService(const NodeConfig& config, Transport& transport, M
   serve_store_calls<StoreQuery>(kStoreQueryMethod, [this](const StoreQuery& query) {
     StoreReport report = answer_store_query(store_, query);
     set_highest_node_ids(config_, store_, report);
+    report.required_id_count = membership_.get_required_id_count();
     return report;
   });
   serve_store_calls<std::set<NodeId>>(kListAddressesMethod,

@@ -39,6 +39,7 @@ struct PublishRequest {
   std::uint64_t publication_count = 0;  ///< Of the completed ones of this coordinator.
   /// The process of the receiver that is admitted once it has the records with `digest`, or 0.
   std::uint64_t admitted_incarnation = 0;
+  std::uint64_t node_id_count = 0;  ///< Of the MemberChanges in the coordinator's records.
 };
 
 struct RecordInventory {

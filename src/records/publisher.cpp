@@ -17,7 +17,8 @@ void Publisher::begin_round(const PublicationScope& scope) {
   ++round_number_;
   needs_new_round_ = true;
   initial_members_ = scope.initial_members;
-  initial_change_count_ = scope.initial_change_count;
+  initial_changes_ = scope.initial_changes;
+  required_id_count_ = scope.required_id_count;
   for (const auto& [job_id, restoration] : std::exchange(restorations_, {})) unread_ids_.insert(job_id);
   DatabaseQuery query = scope.query;
   const bool compares_all_jobs = scope.compares_all_jobs || !has_compared_all_jobs_;
@@ -189,6 +190,7 @@ std::optional<Publisher::Call> Publisher::make_request(NodeId node) {
   const Peer& peer = peers_[node];
   Call call{round_number_, {generation_, records_.get_digest(), published_digest_}};
   call.request.publication_count = publication_count_;
+  call.request.node_id_count = records_.get_members().changes.node_id_count;
   if (peer.is_admissible) call.request.admitted_incarnation = peer.unadmitted_incarnation;
   const bool is_current = peer.digest == call.request.digest;
   if (peer.round_number == round_number_ &&
@@ -254,6 +256,7 @@ void Publisher::handle_reply(NodeId node, std::uint64_t round_number, const Publ
 void Publisher::learn_members(MemberList members, RecordChanges& changes) {
   const MemberList& own = records_.get_members();
   if (members.members.empty() || (members.generation != generation_ && !own.members.empty())) return;
+  if (own.members.empty() && !members.changes.covers_node_ids(required_id_count_)) return;
   members.generation = generation_;
   if (compare_member_lists(own, members) != ListRelation::kNewer) return;
   merge_members(members, changes);
@@ -359,7 +362,7 @@ bool Publisher::finish_round() {
   // A majority has contributed to these records. One member could offer an end that was never published.
   if (list.members.empty()) {
     list.members = initial_members_;
-    list.changes.count = initial_change_count_;
+    list.changes = initial_changes_;
     list.changes.add_change(draw_id_());
     lacks_members_ = true;
   }
@@ -401,6 +404,7 @@ bool Publisher::change_members(std::set<NodeId> members) {
   } else if (members != list.members && MemberList{.members = members}.has_majority(admitted_nodes)) {
     list.previous_members = std::exchange(list.members, members);
     list.changes.next_id = draw_id_();
+    list.changes.node_id_count = std::max(list.changes.node_id_count, std::uint64_t{*members.rbegin()} + 1);
   } else {
     return false;
   }

@@ -14,7 +14,9 @@ struct PublicationScope {
   DatabaseQuery query;
   bool compares_all_jobs = false;    ///< Reads each job whose head or tombstone differs from the records.
   std::set<NodeId> initial_members;  ///< Used if neither etcd nor a majority of them has a member list.
-  std::uint64_t initial_change_count = 0;  ///< The changes that precede the list of `initial_members`.
+  MemberChanges initial_changes;     ///< Those that precede the list of `initial_members`.
+  /// VoterList::get_required_id_count of etcd's voters. A stored list that does not cover it is of a fork.
+  std::uint64_t required_id_count = 0;
 };
 
 /// The coordinator's side of the publications of one term. The caller repeats these steps:
@@ -120,7 +122,8 @@ class Publisher {
   std::uint64_t round_number_ = 0;
   bool needs_new_round_ = true;
   std::set<NodeId> initial_members_;
-  std::uint64_t initial_change_count_ = 0;
+  MemberChanges initial_changes_;
+  std::uint64_t required_id_count_ = 0;
   Generation generation_;
   Revision read_revision_ = 0;
   Revision restoration_revision_ = 0;

@@ -126,6 +126,18 @@ std::optional<std::string> find_fork_risk(const std::set<NodeId>& nodes, const R
       fmt::join(later_nodes, ", "));
 }
 
+std::optional<std::string> find_migration_risk(const MemberList& members, const Reports& reports) {
+  std::vector<NodeId> later_nodes;
+  for (const auto& [node, report] : reports) {
+    if (!members.changes.covers_node_ids(report.required_id_count)) later_nodes.push_back(node);
+  }
+  if (later_nodes.empty()) return std::nullopt;
+  return fmt::format(
+      "the nodes [{}] use the etcd of an earlier release, whose jobs no node has stored, as after a rollback "
+      "of the others to before `cluster add`: start all later nodes, or pass --accept-data-loss",
+      fmt::join(later_nodes, ", "));
+}
+
 std::optional<std::string> find_operator_decision(const MemberList& members, const Reports& reports) {
   std::set<NodeId> empty_nodes;
   for (const auto& [node, report] : reports) {
@@ -261,6 +273,9 @@ void Rebuild::finish_confirmation(Reports reports) {
     result.members = {.generation = generation_, .members = nodes, .changes = members_.changes};
     result.members.changes.next_id = 0;
   }
+  std::uint64_t& node_id_count = result.members.changes.node_id_count;
+  for (const auto& [node, report] : reports)
+    node_id_count = std::max(node_id_count, report.required_id_count);
   if (!options_.is_automatic) result.members.changes.settled_generation = generation_;
   for (const auto& [job_id, job] : records_.get_jobs()) result.jobs.push_back(job);
   make_names_distinct(result.jobs);
@@ -278,6 +293,7 @@ void Rebuild::begin_step(RebuildStep step, const Reports& recipients, const Stor
 bool Rebuild::check_loss_risk(const Reports& reports) const {
   std::optional<std::string> risk = find_loss_risk(members_, reports, options_);
   if (!risk) risk = find_growth_risk(members_.members, nodes_, reports, options_);
+  if (!risk) risk = find_migration_risk(members_, reports);
   if (!risk) risk = find_fork_risk(nodes_, reports);
   if (!risk && options_.is_automatic) risk = find_operator_decision(members_, reports);
   if (risk && !options_.accepts_data_loss) throw RebuildRefusedError(*risk);

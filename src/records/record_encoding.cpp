@@ -21,7 +21,8 @@ auto tie_fields(IsQualified<JobChange> auto& value) {
 }
 auto tie_fields(IsQualified<MemberList> auto& value) {
   return std::tie(value.generation, value.members, value.previous_members, value.changes.next_id,
-                  value.changes.count, value.changes.ids, value.changes.settled_generation);
+                  value.changes.count, value.changes.ids, value.changes.settled_generation,
+                  value.changes.node_id_count, value.changes.migration_revision);
 }
 auto tie_fields(IsQualified<PlacementVersion> auto& value) { return std::tie(value.digest, value.revision); }
 auto tie_fields(IsQualified<PlacementRecord> auto& value) {

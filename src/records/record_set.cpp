@@ -123,7 +123,8 @@ void RecordSet::apply_alternative(const MemberList& members) {
                         : Hasher()
                               .add_values(members.generation, members.members, members.previous_members,
                                           members.changes.next_id, members.changes.count, members.changes.ids,
-                                          members.changes.settled_generation)
+                                          members.changes.settled_generation, members.changes.node_id_count,
+                                          members.changes.migration_revision)
                               .get_hash();
 }
 

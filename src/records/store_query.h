@@ -25,7 +25,8 @@ struct StoreReport {
   std::optional<JobId> next_job_id;  ///< Of the next page.
   /// Of the nodes that the records or the configuration name. The caller of answer_store_query sets it.
   NodeId highest_node_id = std::numeric_limits<NodeId>::max();
-  NodeId highest_started_id = 0;  ///< Likewise of the registered and the removed nodes in the records.
+  NodeId highest_started_id = 0;        ///< Likewise of the registered and the removed nodes in the records.
+  std::uint64_t required_id_count = 0;  ///< Likewise; see VoterList::get_required_id_count.
 };
 
 /// Throws the errors of `store`.

@@ -230,6 +230,8 @@ VoterList Membership::get_diverged_voters() const { return impl_->discovery_.get
 
 EtcdHistory Membership::get_history() const { return impl_->discovery_.get_history(); }
 
+std::uint64_t Membership::get_required_id_count() const { return impl_->discovery_.get_required_id_count(); }
+
 bool Membership::needs_restart() const { return impl_->discovery_.needs_restart(); }
 
 void Membership::replace_etcd(const EtcdHistory& history, const std::vector<NodeId>& peers,

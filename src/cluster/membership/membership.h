@@ -51,6 +51,8 @@ class Membership {
   VoterList get_diverged_voters() const;
   /// Of the etcd that this node uses, or waits for. Known without a quorum.
   EtcdHistory get_history() const;
+  /// See VoterList::get_required_id_count. The node takes no records of a history that does not cover it.
+  std::uint64_t get_required_id_count() const;
 
   /// Whether the node has seen writes that its etcd may lack, as after a rebuild. Anything in the node's
   /// memory may depend on them, so it must construct its services again.

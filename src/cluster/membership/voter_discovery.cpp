@@ -19,6 +19,13 @@ constexpr MethodId kExchangeVotersMethod = 200;
 constexpr std::chrono::seconds kExchangeTimeout{1};
 constexpr std::chrono::minutes kDivergenceLifetime{1};
 
+bool have_diverged(const VoterList& own, const VoterList& other) {
+  return (!other.history.contains(own.get_required_history()) &&
+          !own.history.contains(other.get_required_history())) ||
+         !other.get_full_history().may_follow(own.revision) ||
+         !own.get_full_history().may_follow(other.revision);
+}
+
 }  // namespace
 
 VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
@@ -45,7 +52,7 @@ std::vector<NodeId> VoterDiscovery::list_voter_ids() const {
 
 bool VoterDiscovery::accepts_history(const EtcdHistory& history) const {
   const std::lock_guard lock(mutex_);
-  return history.contains(voters_.history) && history.may_follow(voters_.revision);
+  return history.contains(voters_.get_required_history()) && history.may_follow(voters_.revision);
 }
 
 void VoterDiscovery::observe_view(const ClusterView& view, const EtcdHistory& history) {
@@ -77,9 +84,7 @@ void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& vi
 void VoterDiscovery::observe_peer_voters(VoterList voters) {
   if (voters.revision <= 0) return;
   std::unique_lock lock(mutex_);
-  if ((!voters.history.contains(voters_.history) && !voters_.history.contains(voters.history)) ||
-      !voters.get_full_history().may_follow(voters_.revision) ||
-      !voters_.get_full_history().may_follow(voters.revision)) {
+  if (have_diverged(voters_, voters)) {
     diverged_voters_ = voters;
     divergence_expiry_time_ = Clock::now() + kDivergenceLifetime;
   }
@@ -112,7 +117,8 @@ VoterList VoterDiscovery::get_latest_voters() const {
 
 VoterList VoterDiscovery::get_diverged_voters() const {
   const std::lock_guard lock(mutex_);
-  return Clock::now() < divergence_expiry_time_ ? diverged_voters_ : VoterList{};
+  return Clock::now() < divergence_expiry_time_ && have_diverged(voters_, diverged_voters_) ? diverged_voters_
+                                                                                            : VoterList{};
 }
 
 void VoterDiscovery::switch_history(VoterList voters) {
@@ -192,7 +198,7 @@ void VoterDiscovery::adopt_voters(VoterList voters, const std::set<NodeId>& depa
     endpoints.insert(voter.id == config_.address.id ? endpoints.begin() : endpoints.end(),
                      voter.get_etcd_client_url());
   }
-  etcd_.get_gateway().require_history(voters_.history, voters_.revision);
+  etcd_.get_gateway().require_history(voters_.get_required_history(), voters_.revision);
   etcd_.get_gateway().set_voter_count(voters_.current_count);
   etcd_.get_gateway().set_endpoints(std::move(staying_endpoints), departing_endpoints);
 }

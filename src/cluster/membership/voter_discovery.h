@@ -23,6 +23,8 @@ class VoterDiscovery {
   std::vector<NodeId> list_voter_ids() const;
   /// That of those voters. The client refuses an etcd that lacks it.
   EtcdHistory get_history() const { return get_voters().history; }
+  /// See VoterList.
+  std::uint64_t get_required_id_count() const { return get_voters().get_required_id_count(); }
   /// Whether the client accepts an etcd of `history`.
   bool accepts_history(const EtcdHistory& history) const;
 
@@ -41,8 +43,8 @@ class VoterDiscovery {
   /// Those of the formation record, if the data directory and the peers have none as recent.
   VoterList get_latest_voters() const;
   /// The voters of a fork that a peer has recently named, if both histories have changed their members, one
-  /// is an automatic rebuild that lacks a change of the other, or one is a recovery of an earlier release
-  /// that the other has not joined.
+  /// is an automatic rebuild that lacks a change of the other, one is a recovery of an earlier release
+  /// that the other has not joined, or one was upgraded from before a growth of the other.
   VoterList get_diverged_voters() const;
 
   /// Adopts and saves `voters`, whose etcd lacks writes that this node may have seen.

@@ -64,6 +64,16 @@ MemberAction choose_empty_member_action(const MemberObservation& observation) {
                              fmt::join(voters, ", "))};
 }
 
+/// A voter of a fork from before a growth has nothing of the history of `self`, so it counts as emptied.
+std::vector<VoterReport> hide_forked_members(const VoterReport& self, std::vector<VoterReport> peers) {
+  for (VoterReport& peer : peers) {
+    if (!peer.recorded_voters.history.member_changes.covers_node_ids(
+            self.recorded_voters.get_required_id_count()))
+      peer = {.node_id = peer.node_id, .incarnation = peer.incarnation, .has_joined = true};
+  }
+  return peers;
+}
+
 }  // namespace
 
 MemberAction choose_member_action(const MemberObservation& observation) {
@@ -77,12 +87,13 @@ MemberAction choose_member_action(const MemberObservation& observation) {
     return observation.exit_count < kMaxExitCount ? MemberAction{kRestart}
                                                   : MemberAction{kLeave, "it keeps exiting"};
   }
-  if (observation.cluster.is_connected || std::ranges::any_of(observation.peers, &VoterReport::has_leader))
+  const std::vector<VoterReport> peers = hide_forked_members(self, observation.peers);
+  if (observation.cluster.is_connected || std::ranges::any_of(peers, &VoterReport::has_leader))
     return {kLeave, "its directory may be out of date"};
   const std::optional<std::string> obstacle =
-      self.has_stored_records || std::ranges::any_of(observation.peers, &VoterReport::has_stored_records)
+      self.has_stored_records || std::ranges::any_of(peers, &VoterReport::has_stored_records)
           ? "it joins anew once the other voters have a quorum, or etcd is rebuilt"
-          : find_legacy_start_obstacle(self, observation.peers);
+          : find_legacy_start_obstacle(self, peers);
   return obstacle ? MemberAction{kWait, "its directory may be out of date, and " + *obstacle}
                   : MemberAction{kRestart};
 }

@@ -229,8 +229,9 @@ DatabaseListing EtcdRecordDatabase::list_jobs() {
 }
 
 void EtcdRecordDatabase::write_members(const MemberList& members, Revision expected_revision) {
-  if (!write_keys({compare_mod_revision(kMemberListKey, expected_revision)}, make_member_operations(members)))
-    return;
+  std::vector conditions{compare_mod_revision(kMemberListKey, expected_revision)};
+  if (voters_revision_) conditions.push_back(compare_mod_revision(kVotersKey, *voters_revision_));
+  if (!write_keys(std::move(conditions), make_member_operations(members))) return;
   spdlog::info("event=members_written member_count={} previous_member_count={} change_count={}",
                members.members.size(), members.previous_members.size(), members.changes.count);
 }

@@ -21,6 +21,9 @@ class EtcdRecordDatabase : public RecordDatabase {
   void restore_placement(const PlacementRecord& placement, Revision expected_revision) override;
   void restore_job(const JobRestoration& restoration) override;
 
+  /// From now on, a member list is written only if kVotersKey has `revision`, unless that is unset.
+  void expect_voters_revision(std::optional<Revision> revision) { voters_revision_ = revision; }
+
   /// That of kLatestChangeKey at the latest read_records.
   Revision get_latest_change_revision() const { return latest_change_revision_; }
 
@@ -40,6 +43,7 @@ class EtcdRecordDatabase : public RecordDatabase {
   EtcdClient& etcd_;
   const Compare fence_;
   const std::stop_token stop_token_;
+  std::optional<Revision> voters_revision_;
   Revision latest_revision_ = 0;  ///< Of any read.
   Revision latest_change_revision_ = 0;
   std::set<JobId> tombstone_ids_;  ///< As of `tombstone_revision_`.

@@ -15,8 +15,8 @@ constexpr int kMaxPendingCount = 4;
 
 }  // namespace
 
-MemberService::MemberService(Transport& transport, RecordStore& store)
-    : transport_(transport), store_(store) {
+MemberService::MemberService(Transport& transport, const Membership& membership, RecordStore& store)
+    : transport_(transport), membership_(membership), store_(store) {
   // Every answer to a client waits for this thread, which must not queue behind the ranks.
   boost::asio::post(pool_, raise_thread_priority);
   transport_.register_handler(kPublishMethod, [this](NodeId, Bytes request, const Responder& responder) {
@@ -36,7 +36,11 @@ MemberService::~MemberService() {
 }
 
 void MemberService::handle_request(ByteSpan request, const Responder& responder) try {
-  const PublishReply reply = store_.handle_publication(decode_message<PublishRequest>(request));
+  const auto decoded = decode_message<PublishRequest>(request);
+  if (!MemberChanges{.node_id_count = decoded.node_id_count}.covers_node_ids(
+          membership_.get_required_id_count()))
+    return responder.send_error("it uses the etcd of an earlier release, which has later voters");
+  const PublishReply reply = store_.handle_publication(decoded);
   if (!std::exchange(has_failed_, !reply.disk_error.empty()) && has_failed_)
     spdlog::error("cannot store the job records: {}", reply.disk_error);
   responder.send_reply(encode_message(reply));

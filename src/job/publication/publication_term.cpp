@@ -30,12 +30,14 @@ std::string_view describe_refusal(PublishStatus status) {
   return "etcd has lost revisions that it has stored";
 }
 
-/// Stands for the changes of the members that an earlier release did not record. A grown cluster thereby
-/// continues the history of a fork from before its growth, even if that was upgraded first.
-std::uint64_t count_unrecorded_changes(const ClusterView& view, const NodeConfig& config) {
+/// `count` stands for the changes of the members that an earlier release did not record. A grown cluster
+/// thereby continues the history of a fork from before its growth, even if that was upgraded first.
+MemberChanges make_initial_changes(const ClusterView& view, const NodeConfig& config) {
   constexpr std::uint64_t kChangesPerAddition = 1024;
   const std::size_t id_count = view.nodes.empty() ? 0 : view.nodes.rbegin()->first + 1;
-  return kChangesPerAddition * (id_count - std::min(id_count, config.initial_hosts.size()));
+  return {.count = kChangesPerAddition * (id_count - std::min(id_count, config.initial_hosts.size())),
+          .node_id_count = std::max(id_count, config.initial_hosts.size()),
+          .migration_revision = view.revision};
 }
 
 /// Another node may reach the members that hold their leases, but do not answer this one.
@@ -66,7 +68,7 @@ PublicationTerm::PublicationTerm(const NodeContext& node, const Coordinator& coo
 
 void PublicationTerm::publish_records(std::span<const PublicationDemand> demands, bool is_periodic) {
   const auto view = node_.membership.get_view();
-  PublicationScope scope{.initial_change_count = count_unrecorded_changes(*view, node_.config)};
+  PublicationScope scope;
   // The first node to register must not take itself for the whole cluster.
   if (view->nodes.size() >= node_.config.initial_voters.size())
     scope.initial_members = choose_members(*view, {});
@@ -74,6 +76,7 @@ void PublicationTerm::publish_records(std::span<const PublicationDemand> demands
   if (is_periodic) add_periodic_reads(scope);
   scope.query.includes_cluster_record = has_cluster_record_changed();
   for (int round = 0; round < kMaxRoundCount; ++round) {
+    prepare_first_list(scope);
     publisher_.begin_round(scope);
     scope.compares_all_jobs = false;
     receivers_ = publisher_.list_members();
@@ -95,6 +98,19 @@ void PublicationTerm::publish_records(std::span<const PublicationDemand> demands
     if (publisher_.has_majority() && publisher_.finish_round()) return;
   }
   throw UnavailableError(fmt::format("etcd still lacks records after {} rounds of adoption", kMaxRoundCount));
+}
+
+/// The nodes refuse a first member list that does not cover the ID of a voter, so those must not change
+/// between this read and its write.
+void PublicationTerm::prepare_first_list(PublicationScope& scope) {
+  if (!publisher_.get_records().get_members().members.empty()) return database_.expect_voters_revision({});
+  const ClusterView view = fetch_view(node_.etcd);
+  database_.expect_voters_revision(view.voters_revision);
+  scope.initial_changes = make_initial_changes(view, node_.config);
+  for (const auto& [node_id, node] : view.nodes) {
+    if (node.voter || view.desired_voters.contains(node_id))
+      scope.required_id_count = std::uint64_t{node_id} + 1;
+  }
 }
 
 bool PublicationTerm::is_publication_awaited() const {

@@ -40,6 +40,7 @@ class PublicationTerm {
   std::vector<std::string> list_problems() const;
 
  private:
+  void prepare_first_list(PublicationScope& scope);
   void add_demand(const PublicationDemand& demand, PublicationScope& scope) const;
   void add_periodic_reads(PublicationScope& scope);
   bool has_cluster_record_changed() const;
