@@ -1,6 +1,5 @@
 """Faults around the upgrade from 0.4.0 and earlier, when only etcd has the job records."""
 
-import base64
 import os
 import re
 import shutil
@@ -10,7 +9,7 @@ import time
 import pytest
 from support.cluster_steps import replace_directory
 from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
-from support.etcd_faults import flip_last_bit, occupy_etcd_port
+from support.etcd_faults import flip_last_bit, occupy_etcd_port, write_key_to_database
 from support.job_steps import assert_downloads
 from support.local_cluster import BINARY, run_program, wait_until
 from support.machine_cluster import MachineCluster
@@ -204,8 +203,7 @@ def recover_from_killed_voter(cluster, binary, input_file):
     start_old_release(cluster, binary)
     complete_old_job(cluster, "first", input_file, binary)
     run_program(binary, "upload", "uploaded", input_file, env=cluster.environment)
-    assert cluster.call_etcd(0, "kv/put", {"key": base64.b64encode(b"last-write").decode()})
-    wait_until(lambda: b"last-write" in (cluster.get_machine(0) / "data/etcd/member/snap/db").read_bytes())
+    write_key_to_database(cluster, 0, b"last-write")
     cluster.stop_processes(range(3))
     cut_log_after(cluster.get_machine(0), b"last-write")
     run_program(binary, "cluster", "recover", "--config", cluster.get_machine(0) / "node.toml",
