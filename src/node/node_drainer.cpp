@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/records.h"
+#include "etcd/client/etcd_admin.h"
 #include "job/records/job_table.h"
 #include "node/audit_record.h"
 #include "node/job_survey.h"
@@ -23,6 +24,17 @@ std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node
     names.push_back(fmt::format("node {}{}", node_id, is_down ? " (down)" : ""));
   }
   return names.empty() ? "the other nodes" : join_names(std::move(names));
+}
+
+/// Returns the nodes with an etcd member that `view` does not show, so that `cluster remove` would not wait
+/// for it. The promotion of a learner may be under way, after which the quorum can need it.
+std::set<NodeId> list_unrecorded_voters(const NodeContext& node, const ClusterView& view) {
+  std::set<NodeId> node_ids;
+  for (const EtcdMember& member : list_members(node.etcd)) {
+    const std::optional<NodeAddress> address = find_member_address(member.peer_url, view, {});
+    if (address && !view.nodes.at(address->id).voter) node_ids.insert(address->id);
+  }
+  return node_ids;
 }
 
 /// The jobs that have one kind of obstacle, and the nodes that they wait for.
@@ -64,12 +76,14 @@ void NodeDrainer::drain_nodes() {
   add_repair_obstacle(*view, draining_nodes, obstacles);
   add_job_obstacles(*view, obstacles);
   next_survey_time_ = Clock::now() + (Clock::now() - start_time) + kPausePerNode * std::ssize(view->nodes);
+  const std::set<NodeId> joining_nodes = list_unrecorded_voters(node_, *view);
   // A node that has answered may have failed since.
   if (compute_fault_digest(*node_.membership.get_view(), {}) != compute_fault_digest(*view, {})) return;
   for (const NodeId node_id : draining_nodes) {
     std::vector<std::string> clauses = obstacles.relocation;
     if (!view->nodes.at(node_id).data_loss_accepted)
       clauses.insert(clauses.end(), obstacles.data_loss.begin(), obstacles.data_loss.end());
+    if (joining_nodes.contains(node_id)) clauses.emplace_back("its etcd member has yet to leave");
     if (clauses.empty()) {
       mark_drained(*view, node_id);
     } else {

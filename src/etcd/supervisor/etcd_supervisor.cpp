@@ -214,7 +214,8 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   // A member that cannot campaign, such as a learner, never forgets its last leader.
   member_.record_leader(is_voting_ && context_.get_cluster_state().is_connected);
   // A learner that has its log can vote, although it may serve no client for another 7 s.
-  if (const RaftLogSummary log = member_.get_report().log; policy_.is_learner() && log.position.index > 0) {
+  if (const RaftLogSummary log = member_.get_report().log;
+      policy_.is_learner() && log.position.index > 0 && !context_.get_cluster_state().is_removed) {
     promote_learner(context_.etcd, log.member_id);
     policy_.record_promotion();
   }
