@@ -8,7 +8,6 @@
 #include "cluster/membership/stored_cluster_keys.h"
 #include "cluster/provisioning/recovery.h"
 #include "node/rebuild_import.h"
-#include "storage/loss_model.h"
 
 namespace dfamin {
 namespace {
@@ -198,10 +197,7 @@ std::optional<RebuiltRecords> RebuildService::collect_records(const RebuildReque
           {.min_counter =
                std::max(request.generation, membership_.get_latest_voters().history.generation).counter,
            .nonce = absl::Uniform<std::uint64_t>(random, 1, std::numeric_limits<std::uint64_t>::max()),
-           .count_possible_rollbacks =
-               [&](std::size_t member_count) {
-                 return request.no_disk_rollback ? 0 : storage::count_tolerated_losses(member_count);
-               },
+           .max_rollback_count = request.no_disk_rollback ? 0 : std::numeric_limits<std::size_t>::max(),
            .accepts_data_loss = request.accepts_data_loss && is_last_attempt,
            .is_automatic = request.is_automatic});
     } catch (const RebuildRefusedError&) {

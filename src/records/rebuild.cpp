@@ -46,6 +46,10 @@ MemberList choose_member_list(const Reports& reports) {
   return chosen->members;
 }
 
+std::size_t count_possible_rollbacks(std::size_t member_count, const RebuildOptions& options) {
+  return std::min(options.max_rollback_count, (std::max<std::size_t>(member_count, 1) - 1) / 2);
+}
+
 /// The members that may lack a record which they have acknowledged.
 struct DoubtfulNodes {
   DoubtfulNodes(const std::set<NodeId>& members, const Reports& reports, std::size_t max_rollback_count) {
@@ -83,7 +87,7 @@ struct DoubtfulNodes {
 
 std::optional<std::string> find_list_risk(const std::set<NodeId>& members, const Reports& reports,
                                           const RebuildOptions& options) {
-  const DoubtfulNodes doubtful(members, reports, options.count_possible_rollbacks(members.size()));
+  const DoubtfulNodes doubtful(members, reports, count_possible_rollbacks(members.size(), options));
   const std::size_t majority = members.size() / 2 + 1;
   if (doubtful.silent_nodes.empty() ||
       (members.size() - doubtful.silent_nodes.size() >= majority && doubtful.get_count() < majority))
@@ -108,7 +112,7 @@ std::optional<std::string> find_growth_risk(const std::set<NodeId>& members, con
   const std::vector<NodeId> later_nodes = list_silent_nodes_after(highest_id, nodes, reports);
   if (later_nodes.empty()) return std::nullopt;
   const DoubtfulNodes doubtful(members, reports,
-                               options.count_possible_rollbacks(members.size() + later_nodes.size()));
+                               count_possible_rollbacks(members.size() + later_nodes.size(), options));
   if (doubtful.get_count() <= members.size() / 2) return std::nullopt;
   return fmt::format("the later nodes [{}] do not answer{}", fmt::join(later_nodes, ", "),
                      doubtful.describe_disks());

@@ -8,7 +8,7 @@
 //    The imported records then admit these stores.
 #pragma once
 
-#include <functional>
+#include <limits>
 
 #include "records/store_query.h"
 
@@ -23,8 +23,8 @@ class RebuildRefusedError : public UnavailableError {
 struct RebuildOptions {
   std::int64_t min_counter = 0;  ///< The new generation has a higher one.
   std::uint64_t nonce = 0;       ///< Random, and not 0.
-  /// Returns how many of the given number of members may have been rolled back, and look merely rebooted.
-  std::function<std::size_t(std::size_t)> count_possible_rollbacks;
+  /// How many members may have been rolled back, and look merely rebooted. At most a minority count.
+  std::size_t max_rollback_count = std::numeric_limits<std::size_t>::max();
   bool accepts_data_loss = false;
   /// No operator has asked for it, so it overrules no change of the members, and gives up no disks.
   bool is_automatic = false;

@@ -12,13 +12,12 @@ using testing::ElementsAre;
 using testing::UnorderedElementsAre;
 
 RebuildOptions make_options(std::uint64_t nonce = 1, bool accepts_data_loss = false) {
-  return {.nonce = nonce,
-          .count_possible_rollbacks = [](std::size_t) { return 1; },
-          .accepts_data_loss = accepts_data_loss};
+  return {.nonce = nonce, .max_rollback_count = 1, .accepts_data_loss = accepts_data_loss};
 }
 
 /// A letter for each member: intact, rebooted (b), replaced (r) or silent (-).
-bool is_safe(std::string_view disks, std::set<NodeId> previous_members = {}) {
+bool is_safe(std::string_view disks, std::set<NodeId> previous_members = {},
+             const RebuildOptions& options = make_options()) {
   MemberList members{.previous_members = std::move(previous_members)};
   std::map<NodeId, StoreReport> reports;
   for (NodeId node = 0; node < disks.size(); ++node) {
@@ -29,7 +28,7 @@ bool is_safe(std::string_view disks, std::set<NodeId> previous_members = {}) {
                                        : disks[node] == 'b' ? DiskState::kRebooted
                                                             : DiskState::kReplaced}};
   }
-  return !find_loss_risk(members, reports, make_options());
+  return !find_loss_risk(members, reports, options);
 }
 
 TEST(LossRiskTest, NeedsAllMembersOrAnIntactOneOfEveryMajority) {
@@ -38,6 +37,17 @@ TEST(LossRiskTest, NeedsAllMembersOrAnIntactOneOfEveryMajority) {
   for (const char* disks : {"i-", "i--", "ir-", "ib-", "ii--", "irr-", "iib--", "iibr-"})
     EXPECT_FALSE(is_safe(disks)) << disks;
   EXPECT_FALSE(is_safe("iii--", {2, 3, 4}));
+}
+
+TEST(LossRiskTest, AnyMinorityOfRebootsMayHideSnapshots) {
+  const auto make_disks = [](std::size_t intact_count, std::size_t rebooted_count, std::size_t silent_count) {
+    return std::string(intact_count, 'i') + std::string(rebooted_count, 'b') + std::string(silent_count, '-');
+  };
+  EXPECT_FALSE(is_safe(make_disks(15, 12, 4), {}, {}));
+  EXPECT_TRUE(is_safe(make_disks(16, 12, 3), {}, {}));
+  EXPECT_FALSE(is_safe(make_disks(0, 398, 2), {}, {}));
+  EXPECT_TRUE(is_safe(make_disks(0, 399, 1), {}, {}));
+  EXPECT_TRUE(is_safe(make_disks(0, 201, 199), {}, {.max_rollback_count = 0}));
 }
 
 class RebuildTest : public testing::Test {

@@ -230,11 +230,7 @@ class RebuildWalk {
 
   Attempt make_attempt(bool is_automatic) {
     return {Rebuild(cluster_.list_nodes(), {.nonce = cluster_.random() | 1,
-                                            .count_possible_rollbacks =
-                                                [this](std::size_t member_count) {
-                                                  return std::min(options_.max_rollback_count,
-                                                                  (member_count - 1) / 2);
-                                                },
+                                            .max_rollback_count = options_.max_rollback_count,
                                             .is_automatic = is_automatic})};
   }
 
