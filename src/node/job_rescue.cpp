@@ -9,7 +9,8 @@ namespace {
 /// What tells jobs apart. An earlier release took the ID from the revision, which differs between diverged
 /// databases. The time of the creation is in the value, and so does not.
 struct JobIdentity {
-  explicit JobIdentity(const StoredJob& job) : id(job.header.id) {
+  explicit JobIdentity(const StoredJob& job)
+      : id(job.header.id), keeps_fragments(job.header.keeps_fragments) {
     if (job.header.stage == RecordStage::kDeleted) return;
     const auto record = decode_record(job.entries.at(kHeadKey).value).get<JobRecord>();
     created_at = record.created_at;
@@ -17,6 +18,7 @@ struct JobIdentity {
   }
 
   JobId id;
+  bool keeps_fragments;
   std::optional<double> created_at;  ///< Unset for a tombstone.
   bool is_accepted = false;
 };
@@ -75,7 +77,8 @@ ExclusiveJobs find_exclusive_jobs(const DatabaseContent& heads, std::span<const 
       return other.created_at == own.created_at && other.is_accepted;
     };
     // The tombstone is that of another upload if the cluster has this job under another ID.
-    const bool has_tombstone = same_id != identities.end() && !same_id->created_at;
+    const bool has_tombstone =
+        same_id != identities.end() && !same_id->created_at && !same_id->keeps_fragments;
     if (std::ranges::any_of(identities, is_same_and_accepted) ||
         (has_tombstone && same_job == identities.end()) ||
         (same_job == identities.end() && std::cmp_greater(divergence, job.header.revision)))

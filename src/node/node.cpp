@@ -77,8 +77,10 @@ void Node::collect_garbage() {
   const std::uint64_t end_count = record_store_.get_published_end_count();
   if (std::exchange(collected_end_count_, end_count) == end_count) return;
   EndedJobs ended_jobs;
-  for (const JobHeader& job : record_store_.list_published_ends())
-    (job.has_result ? ended_jobs.complete_ids : ended_jobs.discarded_ids).insert(job.id);
+  for (const JobHeader& job : record_store_.list_published_ends()) {
+    if (!job.keeps_fragments)
+      (job.has_result ? ended_jobs.complete_ids : ended_jobs.discarded_ids).insert(job.id);
+  }
   storage_.delete_ended_jobs(std::move(ended_jobs));
 }
 

@@ -41,7 +41,8 @@ void Publisher::compare_all_jobs(DatabaseQuery& query) {
   for (const auto& [job_id, job] : records_.get_jobs()) {
     const auto head = listing.head_revisions.find(job.header.name);
     if (is_deleted(job)) {
-      if (listing.tombstone_ids.erase(job_id) == 0) unread_ids_.insert(job_id);
+      // `delete-fragments` rewrites a tombstone that keeps them.
+      if (listing.tombstone_ids.erase(job_id) == 0 || job.header.keeps_fragments) unread_ids_.insert(job_id);
     } else if (head != listing.head_revisions.end() && head->second == job.header.revision) {
       listing.head_revisions.erase(head);
     } else {

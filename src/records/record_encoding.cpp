@@ -14,7 +14,7 @@ auto tie_fields(IsQualified<StoreState> auto& value) { return std::tie(value.pro
 auto tie_fields(IsQualified<StoredValue> auto& value) { return std::tie(value.revision, value.value); }
 auto tie_fields(IsQualified<JobHeader> auto& value) {
   return std::tie(value.id, value.generation, value.stage, value.name, value.revision, value.end_id,
-                  value.end_revision, value.has_result, value.placement_digest);
+                  value.end_revision, value.has_result, value.placement_digest, value.keeps_fragments);
 }
 auto tie_fields(IsQualified<JobChange> auto& value) {
   return std::tie(value.job.header, value.job.entries, value.erases_other_entries);

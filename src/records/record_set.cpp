@@ -38,7 +38,7 @@ class Hasher {
 std::uint64_t hash_header(const JobHeader& header) {
   return Hasher()
       .add_values(header.id, header.generation, header.stage, header.name, header.revision, header.end_id,
-                  header.end_revision, header.has_result)
+                  header.end_revision, header.has_result, header.keeps_fragments)
       .get_hash();
 }
 

@@ -48,6 +48,8 @@ struct JobHeader {
   bool has_result = false;
   /// The PlacementVersion::digest of the latest placement when the job last changed, or 0.
   std::uint64_t placement_digest = 0;
+  /// The job has ended or is deleted, but the fragments with its ID may be of another job. See job_rescue.h.
+  bool keeps_fragments = false;
 
   bool operator==(const JobHeader&) const = default;
 };

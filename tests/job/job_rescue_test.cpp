@@ -102,14 +102,40 @@ TEST_F(JobRescueTest, DivergedDatabaseRestoresNoJobThatWasDeletedOrNeverAccepted
   EXPECT_THAT(rescue_jobs(), ElementsAre("uploading:20", ":30"));
 }
 
-// A known issue: the tombstone has also deleted the fragments.
 TEST_F(JobRescueTest, TombstoneOfAnotherUploadHidesNoJob) {
   add_discarded_job(make_head("job", 21, 1000, kComplete));
-  add_discarded_job(make_head("deleted", 30, 2000, kComplete));
+  add_cluster_job(make_head("job", 20, 1000, kUploading));
+  cluster_jobs.push_back({{.id = 21, .stage = RecordStage::kDeleted, .keeps_fragments = true}});
+  EXPECT_THAT(rescue_jobs(), UnorderedElementsAre(":20", "job:21"));
+}
+
+TEST_F(JobRescueTest, JobWhoseFragmentsWereDeletedIsOnlyNamed) {
+  add_discarded_job(make_head("job", 21, 1000, kComplete));
   add_cluster_job(make_head("job", 20, 1000, kUploading));
   cluster_jobs.push_back({{.id = 21, .stage = RecordStage::kDeleted}});
-  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).unrescued_names, testing::Contains("job"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rescue_jobs(), testing::Contains("job:21")), "job:20");
+  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).unrescued_names, ElementsAre("job"));
+}
+
+TEST_F(JobRescueTest, CancellationOfAnUnsealedUploadKeepsTheFragmentsOfItsId) {
+  KeyValue head = make_head("job", 20, 1000, kCancelled);
+  EXPECT_FALSE(decode_stored_head(head).header.keeps_fragments);
+  head.value = encode_record(JobRecord{.state = kCancelled});
+  EXPECT_TRUE(decode_stored_head(head).header.keeps_fragments);
+}
+
+TEST_F(JobRescueTest, JobFromAfterTheMigrationWasNotDeletedByAnEarlierRelease) {
+  add_discarded_job(make_head("deleted", 10, 1000, kComplete));
+  add_discarded_job(make_head("job", 30, 2000, kComplete));
+  const ExclusiveJobs exclusive = find_exclusive_jobs(database, cluster_jobs, /*migration_revision=*/15);
+  ASSERT_EQ(exclusive.jobs.size(), 1);
+  EXPECT_EQ(exclusive.jobs[0].header.name, "job");
+}
+
+// A known issue: the fragments of both jobs have this ID.
+TEST_F(JobRescueTest, TwoAcceptedJobsWithOneIdBothRemain) {
+  add_discarded_job(make_head("job", 30, 2000, kComplete));
+  add_cluster_job(make_head("other", 30, 3000, kQueued));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rescue_jobs(), testing::SizeIs(2)), "other:30");
 }
 
 }  // namespace

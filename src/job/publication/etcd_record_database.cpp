@@ -129,7 +129,8 @@ DatabaseSnapshot EtcdRecordDatabase::read_records(const DatabaseQuery& query, co
       for (const KeyValue& entry : result.entries.at(index)) {
         snapshot.jobs.push_back({{{.id = decode_tombstone_id(entry.key),
                                    .stage = RecordStage::kDeleted,
-                                   .revision = entry.mod_revision}}});
+                                   .revision = entry.mod_revision,
+                                   .keeps_fragments = is_keeping_fragments(entry)}}});
       }
     }
     if (is_last) {
@@ -272,7 +273,7 @@ void EtcdRecordDatabase::restore_tombstone(const JobRestoration& restoration) {
   const JobHeader& header = restoration.job.header;
   std::vector<Compare> conditions;
   std::vector<Operation> operations = make_restoration_markers();
-  operations.push_back(make_tombstone(header.id, header.name));
+  operations.push_back(make_tombstone(header.id, header.name, header.keeps_fragments));
   if (!header.name.empty()) {
     const JobKeys keys(header.name);
     conditions.push_back(compare_mod_revision(keys.record, restoration.expected_revisions.at(kHeadKey)));

@@ -74,6 +74,7 @@ StoredJob decode_stored_head(const KeyValue& head) {
   if (record.has_ended()) {
     header.end_id = mix_bits(std::bit_cast<std::uint64_t>(record.finished_at) + header.has_result) | 1;
     header.end_revision = job.revision;
+    header.keeps_fragments = may_share_id(record);
   }
   // Encoded anew if decode_job has derived fields from the create_revision.
   return {std::move(header),
@@ -109,7 +110,8 @@ std::vector<std::vector<std::string>> group_entry_keys(const StoredJob& job) {
 }
 
 std::vector<std::vector<Operation>> make_import_operations(const StoredJob& job) {
-  if (job.header.stage == RecordStage::kDeleted) return {{make_tombstone(job.header.id, job.header.name)}};
+  if (job.header.stage == RecordStage::kDeleted)
+    return {{make_tombstone(job.header.id, job.header.name, job.header.keeps_fragments)}};
   std::vector<std::vector<Operation>> transactions;
   for (const std::vector<std::string>& keys : group_entry_keys(job)) {
     std::vector<Operation>& operations = transactions.emplace_back();

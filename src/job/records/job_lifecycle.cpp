@@ -12,6 +12,15 @@ namespace {
 /// that were not created in this etcd, or by a release before 0.5.0, have none.
 std::string get_id_lock_key(JobId job_id) { return fmt::format("job/id/{:016x}", job_id); }
 
+constexpr const char* kKeepsFragmentsField = "keeps_fragments";
+
+/// An upload with a part or a receipt has been written in this database, so it owns its ID.
+bool has_uploaded_data(EtcdClient& etcd, const JobKeys& keys) {
+  const TransactionResult result = etcd.commit_transaction(
+      {.on_success = {make_count_prefix(keys.part_prefix), make_count_prefix(keys.receipt_prefix)}});
+  return result.key_counts.at(0) + result.key_counts.at(1) > 0;
+}
+
 /// Holds if `job_id` has no tombstone and no lock.
 std::vector<Compare> compare_id_is_unused(JobId job_id) {
   return {compare_create_revision(get_tombstone_key(job_id), 0),
@@ -22,6 +31,7 @@ std::vector<Compare> compare_id_is_unused(JobId job_id) {
 struct IdUsage {
   Revision revision = 0;
   bool has_tombstone = false;
+  bool keeps_fragments = false;  ///< Of the tombstone.
   std::optional<Job> job_with_id;
   std::optional<Job> job_with_name;
 };
@@ -30,7 +40,8 @@ IdUsage read_id_usage(EtcdClient& etcd, JobId job_id, const std::string& name = 
   validate_job_id(job_id);
   const TransactionResult result = etcd.commit_transaction(
       {.on_success = {make_get(get_tombstone_key(job_id)), make_get_prefix(kRecordPrefix)}});
-  IdUsage usage{result.revision, !result.entries[0].empty()};
+  IdUsage usage{result.revision, !result.entries[0].empty(),
+                std::ranges::any_of(result.entries[0], is_keeping_fragments)};
   for (const KeyValue& entry : result.entries[1]) {
     const Job job = decode_job(entry);
     if (job.id == job_id) usage.job_with_id = job;
@@ -64,8 +75,19 @@ std::optional<Job> insert_job(EtcdClient& etcd, const std::string& name, JobId j
 
 std::string get_tombstone_key(JobId job_id) { return fmt::format("{}{:016x}", kTombstonePrefix, job_id); }
 
-Operation make_tombstone(JobId job_id, const std::string& name) {
-  return make_put(get_tombstone_key(job_id), encode_record({{"name", name}}));
+Operation make_tombstone(JobId job_id, const std::string& name, bool keeps_fragments) {
+  nlohmann::json value{{"name", name}};
+  if (keeps_fragments) value[kKeepsFragmentsField] = true;
+  return make_put(get_tombstone_key(job_id), encode_record(value));
+}
+
+bool is_keeping_fragments(const KeyValue& tombstone) {
+  // Without parsing, so that a damaged value stops no publication.
+  return tombstone.value.find(fmt::format("\"{}\":true", kKeepsFragmentsField)) != std::string::npos;
+}
+
+bool may_share_id(const JobRecord& record) {
+  return record.digest_formula == DigestFormula::kSeeded && record.submitted_at == 0;
 }
 
 JobId decode_tombstone_id(const std::string& key) {
@@ -119,11 +141,12 @@ Job create_job(EtcdClient& etcd, const std::string& name, JobId job_id, const Jo
 
 bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions) {
   const JobKeys keys(job.name);
+  const bool keeps_fragments = may_share_id(job.record) && !has_uploaded_data(etcd, keys);
   Transaction transaction{std::move(conditions), keys.make_deletions()};
   transaction.conditions.push_back(keys.compare_exists(job));
-  transaction.on_success.insert(
-      transaction.on_success.end(),
-      {make_tombstone(job.id, job.name), make_delete(get_id_lock_key(job.id)), make_change_marker()});
+  transaction.on_success.insert(transaction.on_success.end(),
+                                {make_tombstone(job.id, job.name, keeps_fragments),
+                                 make_delete(get_id_lock_key(job.id)), make_change_marker()});
   return etcd.commit_transaction(transaction).succeeded;
 }
 
@@ -139,7 +162,8 @@ std::set<JobId> find_unrecorded_ids(EtcdClient& etcd, std::set<JobId> job_ids) {
         read.on_success.push_back(make_get(get_tombstone_key(job_id)));
     }
     for (const std::vector<KeyValue>& entries : etcd.commit_transaction(read).entries) {
-      if (!entries.empty()) job_ids.erase(decode_tombstone_id(entries[0].key));
+      if (!entries.empty() && !is_keeping_fragments(entries[0]))
+        job_ids.erase(decode_tombstone_id(entries[0].key));
     }
   }
   return job_ids;
@@ -152,7 +176,7 @@ void erase_unrecorded_id(EtcdClient& etcd, JobId job_id) {
     // Any new record may be that of an adopted job with this ID.
     const Compare has_no_new_record =
         compare_no_write_after(kRecordPrefix, kRecordPrefix + std::string("\xff"), usage.revision);
-    if (usage.has_tombstone ||
+    if ((usage.has_tombstone && !usage.keeps_fragments) ||
         etcd.commit_transaction({{has_no_new_record}, {make_tombstone(job_id, {}), make_change_marker()}})
             .succeeded)
       return;

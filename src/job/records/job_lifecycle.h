@@ -11,8 +11,14 @@ namespace dfamin {
 inline constexpr const char* kTombstonePrefix = "job/tombstone/";
 
 std::string get_tombstone_key(JobId job_id);
-Operation make_tombstone(JobId job_id, const std::string& name);
+Operation make_tombstone(JobId job_id, const std::string& name, bool keeps_fragments = false);
 JobId decode_tombstone_id(const std::string& key);
+/// Returns the `keeps_fragments` of make_tombstone.
+bool is_keeping_fragments(const KeyValue& tombstone);
+
+/// Whether `record` may be what a diverged database of release 0.3.0 or earlier has of an accepted job: only
+/// its creation, under an ID that another job has in the right database.
+bool may_share_id(const JobRecord& record);
 
 /// Returns the record of an uploading job, without the fields that its creation assigns.
 JobRecord make_new_record();
@@ -32,7 +38,7 @@ Job create_job(EtcdClient& etcd, const std::string& name, JobId job_id,
 /// did.
 bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions = {});
 
-/// Returns those of `job_ids` that have neither a record nor a tombstone.
+/// Returns those of `job_ids` that have neither a record nor a tombstone that deletes their fragments.
 std::set<JobId> find_unrecorded_ids(EtcdClient& etcd, std::set<JobId> job_ids);
 
 /// Writes a tombstone for `job_id`, so that the nodes delete its fragments. Throws JobConflictError if a job

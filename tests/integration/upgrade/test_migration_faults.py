@@ -259,6 +259,8 @@ def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_p
             cluster.simulate_reboot(0)
             cluster.start_processes([1, 2])
             wait_until(lambda: cluster.get_job_code("first", 1) == 200)
+            for name in names[3:]:  # These are empty uploads here, some with the ID of another job.
+                cluster.run("delete", name)
         cluster.start_processes({0, 1, 2} - set(cluster.processes))
         wait_until(lambda: "event=rebuild_finished" in cluster.read_log(0))
         cluster.start_all()
