@@ -180,8 +180,9 @@ void add_fork_problem(json& problems, const std::vector<NodeAddress>& diverged_v
                    has_stored_records
                        ? "Each side has changes that the other lacks, as after a rollback. Start all nodes, "
                          "and merge them: `dfamin cluster recover --directory DIRECTORY`."
-                       : "Some nodes have not joined a `cluster recover` of an earlier release, and each "
-                         "side may have jobs that the other lacks. Stop the nodes of the side to discard, "
+                       : "Some nodes have not joined a `cluster recover` of an earlier release, or were "
+                         "rolled back to before a `cluster add`, and each side may have jobs that the other "
+                         "lacks. If this lasts while all nodes run, stop the nodes of the side to discard, "
                          "delete their data/etcd and data/cluster/state.json, and start them again.",
                    [](const json&) { return true; });
 }

@@ -33,6 +33,17 @@ TEST(UpgradeRuleTest, NeedsANewerMajorityAndNoRunningNodeOfTheClusterVersion) {
   EXPECT_FALSE(is_upgrade_due({}, "0.10.0"));
 }
 
+TEST(UpgradeRuleTest, VotersWithoutStoredRecordsFollowOnlyAHistoryThatCoversTheirIds) {
+  const VoterList grown{.revision = 20, .addresses = {{.id = 2}, {.id = 0}, {.id = 1}}};
+  for (const Generation generation : {Generation{}, Generation{1, 7}}) {
+    VoterList upgraded{.revision = 30, .addresses = {{.id = 0}}, .history = {generation, {1, {5}}}};
+    upgraded.history.member_changes.node_id_count = 1;
+    EXPECT_FALSE(upgraded.supersedes(grown));
+    upgraded.history.member_changes.node_id_count = 3;
+    EXPECT_TRUE(upgraded.supersedes(grown));
+  }
+}
+
 class UpgradeTest : public ClusterTest {
  protected:
   void restart_on_standby(NodeId node_id, const std::string& version) {

@@ -166,6 +166,33 @@ TEST(ForkRebuildTest, OnlyTheOperatorMergesForksThatHaveEachChangedTheirMembers)
   EXPECT_NO_THROW(finish_survey(/*is_automatic=*/false));
 }
 
+TEST(ForkRebuildTest, LeavesLaterVotersOfAnEarlierReleaseAlone) {
+  std::map<NodeId, StoreReport> reports;
+  reports[0] = {.state = {.is_complete = true, .disk = DiskState::kIntact},
+                .members = {.members = {0}, .changes = {.count = 1, .ids = {5}, .node_id_count = 1}}};
+  reports[1] = {.required_id_count = 2};
+  EXPECT_THROW(Rebuild({0, 1}, make_options()).finish_step(reports), RebuildRefusedError);
+  reports[0].members.changes.node_id_count = 2;
+  EXPECT_NO_THROW(Rebuild({0, 1}, make_options()).finish_step(reports));
+}
+
+TEST(ForkMigrationTest, GrownClusterDoesNotTakeTheMemberListOfAFork) {
+  SimulatedCluster cluster(3, 3);
+  SimulatedEtcd fork = cluster.etcd;
+  SimulatedCoordinator fork_coordinator(fork, {}, cluster.random);
+  PublicationScope scope = cluster.make_scope({});
+  scope.initial_members = {0};
+  scope.initial_changes = {.node_id_count = 1};
+  ASSERT_TRUE(cluster.publish_records(fork_coordinator, {0}, scope));
+
+  scope = cluster.make_scope({});
+  scope.initial_changes = {.count = 2048, .node_id_count = 3};
+  scope.required_id_count = 3;
+  SimulatedCoordinator coordinator(cluster.etcd, {}, cluster.random);
+  ASSERT_TRUE(cluster.publish_records(coordinator, cluster.list_nodes(), scope));
+  EXPECT_THAT(cluster.nodes[0].store->copy_records().get_members().members, ElementsAre(0, 1, 2));
+}
+
 TEST(MemberListOrderTest, OnlyTheRebuildOfAnOperatorOverrulesALaterChange) {
   const MemberList grown{.members = {0, 1, 2}, .changes = {2, {5, 6}}};
   MemberList rebuilt{.generation = {1, 9}, .members = {0}, .changes = {1, {5}}};

@@ -19,6 +19,9 @@ So the majority, which the scrub believes, has the wrong database.
 A database that merely lags also has jobs that the records lack: those that an earlier release deleted, without a tombstone. It is told apart by the jobs that the cluster
 created before the file's last revision, all of which a lagging database has.
 
+Deleting or cancelling one of the empty uploads deleted the fragments of the job that has its ID. Refusing that would need to know that no survivor is still to come. So the record
+of such an end now keeps the fragments, and the rebuild replaces it. Only uploads of 0.3.0 and earlier without a part or a receipt get such a tombstone, and `delete-fragments` overrides it.
+
 **Left open.** Until the rebuild, seconds after the survivor's start, the jobs show as `uploading`. A job is not rescued if its ID is that of another accepted job, or if the placement logs of the
 two sides have diverged too. The file and the fragments then stay, and the log names the jobs.
 

@@ -71,10 +71,12 @@ std::string advance_removal(EtcdClient& etcd, NodeId node_id, bool accepts_data_
     etcd.commit_transaction(
         {{compare_mod_revision(removed_key, entry->mod_revision)}, {make_put(removed_key, value)}});
   if (!etcd.get_key(make_node_key(kNodePrefix, node_id))) return {};
+  // First, because the node can still become a voter until it is drained.
+  const bool is_drained = etcd.get_key(make_node_key(kDrainedPrefix, node_id)).has_value();
   const std::optional<KeyValue> voters = etcd.get_key(kVotersKey);
   if (!voters || nlohmann::json::parse(voters->value).get<VoterRecord>().current.contains(node_id))
     return describe_remaining_vote(fetch_view(etcd), node_id);
-  if (etcd.get_key(make_node_key(kDrainedPrefix, node_id))) return {};
+  if (is_drained) return {};
   const std::optional<KeyValue> obstacle = etcd.get_key(make_node_key(kDrainObstaclePrefix, node_id));
   return obstacle ? obstacle->value : "its data is moving to other nodes";
 } catch (const UnavailableError& error) {
