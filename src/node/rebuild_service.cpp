@@ -19,6 +19,7 @@ constexpr MethodId kListAddressesMethod = 223;  ///< Known node IDs to the addre
 constexpr auto kCheckInterval = 500ms;
 constexpr auto kReportCallTimeout = 3s;
 constexpr auto kPageCallTimeout = 30s;
+constexpr auto kIsolationRetryInterval = 5s;
 constexpr int kMaxRetryPauseMilliseconds = 1000;
 constexpr int kMaxInterruptionCount = 10;
 /// The operator starts the other nodes after this one.
@@ -51,6 +52,7 @@ RebuildService::RebuildService(const NodeConfig& config, Transport& transport, M
         run_requested_rebuild();
         if (const std::optional<RebuildRequest> request = trigger_.find_due_rebuild())
           request_rebuild(*request);
+        request_isolation_if_needed();
         request_rescue_if_needed();
       }) {
   serve_store_calls<StoreQuery>(kStoreQueryMethod, [this](const StoreQuery& query) {
@@ -135,6 +137,22 @@ std::vector<NodeAddress> RebuildService::list_stored_addresses(const std::set<No
     std::erase_if(addresses, [&](const NodeAddress& address) { return excluded_nodes.contains(address.id); });
     return addresses;
   });
+}
+
+/// Later voters of an earlier release wait until this fork has an etcd with another cluster ID.
+void RebuildService::request_isolation_if_needed() {
+  const EtcdHistory history = membership_.get_history();
+  const VoterList later_voters = membership_.get_diverged_voters();
+  if (history.generation.nonce != 0 || Clock::now() < next_isolation_time_ ||
+      history.member_changes.covers_node_ids(later_voters.get_required_id_count()))
+    return;
+  next_isolation_time_ = Clock::now() + kIsolationRetryInterval;
+  RebuildRequest request{.generation = history.generation, .is_automatic = true};
+  for (const NodeAddress& voter : later_voters.addresses) {
+    if (voter.id >= history.member_changes.node_id_count) request.silent_nodes.insert(voter.id);
+  }
+  spdlog::warn("event=rebuild_due reason=\"this etcd is from before the addition of later voters\"");
+  request_rebuild(request);
 }
 
 void RebuildService::request_rescue_if_needed() {

@@ -30,6 +30,7 @@ class RebuildService {
   RebuildStatus get_status();
   std::vector<NodeAddress> list_stored_addresses(const std::set<NodeId>& excluded_nodes);
 
+  void request_isolation_if_needed();
   void request_rescue_if_needed();
   void run_requested_rebuild();
   bool is_fulfilled(const RebuildRequest& request) const;
@@ -43,7 +44,8 @@ class RebuildService {
   Transport& transport_;
   Membership& membership_;
   RecordStore& store_;
-  DiscardedDatabase discarded_database_;  // Only `rebuild_task_` uses it.
+  DiscardedDatabase discarded_database_;   // Only `rebuild_task_` uses it.
+  Clock::time_point next_isolation_time_;  // Likewise.
   RebuildTrigger trigger_;
   std::stop_source stop_source_;
   std::mutex mutex_;  // Guards the next two members.

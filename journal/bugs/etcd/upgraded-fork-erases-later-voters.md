@@ -19,6 +19,10 @@ database whose jobs were deleted, and was removed.
 coordinator learns, rebuilds, and the reports that make a rebooted voter leave. The first member list is written only if the voters are unchanged since it counted them; otherwise a
 node that joined meanwhile would make all nodes refuse their own cluster. As a second line, a discarded database with a job from after the migration's revision counts as diverged.
 
-**Left open.** If the later voters are no quorum, they keep their databases and stay out, and `cluster status` reports a fork.
+That alone was not enough. The first run of the fix merged the logs again: node 0 became the coordinator of both histories, and stored a copy of the job under another ID. Its writes
+are checked only against revisions, which can coincide. So the two etcd clusters must not meet: the fork rebuilds its etcd, which changes the cluster ID, and the later voters wait for that.
+A rebuild after every start of a restored member of an earlier release would also cover a partition, but would stall each upgrade with a reboot.
+
+**Left open.** The logs can still merge if both sides start while they cannot reach each other, and then reconnect. If the later voters are no quorum, they keep their databases and stay out, and `cluster status` reports a fork.
 
 **Test.** `test_migrated_node_from_before_the_growth_erases_no_later_voter`: `higher_revision` and `rebuilt` fail before the fix.

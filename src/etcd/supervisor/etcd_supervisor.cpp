@@ -146,6 +146,9 @@ MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
       spdlog::debug("the quorum needs this member: {}", error.what());
     }
   }
+  if (self.disk == DiskState::kIntact &&
+      self.recorded_voters.get_required_id_count() > context_.config.initial_hosts.size())
+    observation.peers = member_.collect_peer_reports(self.members);  // One may be of a fork.
   observation.cluster = context_.get_cluster_state();
   return observation;
 }

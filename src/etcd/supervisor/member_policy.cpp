@@ -19,6 +19,18 @@ constexpr auto kLearnerStartTimeout = 120s;
 constexpr auto kScrubInterval = 60s;
 constexpr auto kScrubRetryInterval = 3s;
 constexpr auto kDamageReportDuration = 5s;
+constexpr auto kMaxForkWaitDuration = 30s;
+
+/// Until it has rebuilt etcd, a fork from before a growth has the cluster ID, member IDs and Raft terms of
+/// this member's history. Its members would append the log of that history to their own, and then write to
+/// both.
+bool has_unisolated_fork(const MemberObservation& observation) {
+  return std::ranges::any_of(observation.peers, [&](const VoterReport& peer) {
+    const EtcdHistory& history = peer.recorded_voters.history;
+    return (peer.is_running || peer.disk == DiskState::kIntact) && history.generation.nonce == 0 &&
+           !history.member_changes.covers_node_ids(observation.self.recorded_voters.get_required_id_count());
+  });
+}
 
 /// Whether `action` would be the same if all known voters had been rolled back to before a `cluster add`.
 bool may_predate_growth(const MemberAction& action, const MemberObservation& observation) {
@@ -41,6 +53,9 @@ MemberAction MemberPolicy::choose_start(MemberObservation observation, Clock::ti
   MemberAction action = choose_member_action(observation);
   if (now < discovery_deadline_ && may_predate_growth(action, observation))
     return {MemberAction::kWait, "it first listens for nodes that know later voters"};
+  if (action.kind == MemberAction::kRestart && now < discovery_deadline_ + kMaxForkWaitDuration &&
+      has_unisolated_fork(observation))
+    return {MemberAction::kWait, "a fork from before a growth first replaces its etcd"};
   if (action.kind == MemberAction::kLeave || action.kind == MemberAction::kJoin) may_bootstrap_ = false;
   is_ready_ |= action.kind == MemberAction::kStayOut || action.kind == MemberAction::kBootstrap ||
                observation.self.disk == DiskState::kIntact;

@@ -35,8 +35,7 @@ def assert_has_job(cluster, name):
 
 
 def raise_voter_list_revision(cluster):
-    """Node 0 rewrites its voter list at a higher revision than that of nodes 1 and 2. Its member can also get
-    there by appending their Raft log to its own, because the cluster ID and the terms are equal."""
+    """Node 0 rewrites its voter list at a higher revision than that of nodes 1 and 2."""
     request = {"key": base64.b64encode(b"mirrored/cluster/v1/voters").decode()}
     request["value"] = wait_until(lambda: cluster.call_etcd(0, "kv/range", request))["kvs"][0]["value"]
     min_revision = 2 * max(cluster.read_saved_revision(node_id) for node_id in (1, 2))
@@ -53,8 +52,9 @@ def reboot_and_rebuild(cluster):
     wait_until(lambda: cluster.count_rebuilds() and cluster.get_job_code("job", 0) == 404)
 
 
-@pytest.mark.parametrize("advance_fork", [lambda cluster: None, raise_voter_list_revision, reboot_and_rebuild],
-                         ids=["migrated", "higher_revision", "rebuilt"])
+@pytest.mark.parametrize("advance_fork", [
+    lambda cluster: None, raise_voter_list_revision, reboot_and_rebuild,
+], ids=["migrated", "higher_revision", "rebuilt"])
 def test_migrated_node_from_before_the_growth_erases_no_later_voter(tmp_path, small_input, advance_fork):
     with MachineCluster(tmp_path, 1) as cluster:
         start_old_release(cluster)
