@@ -1,5 +1,6 @@
 """Faults around the upgrade from 0.4.0 and earlier, when only etcd has the job records."""
 
+import base64
 import os
 import re
 import shutil
