@@ -49,8 +49,9 @@ std::uint64_t parse_digest(std::string_view text) {
 
 void require_input_digest(std::uint64_t actual, std::uint64_t expected, std::string_view remedy) {
   if (actual == expected) return;
-  throw InvalidInputError(fmt::format("input_digest is {}, expected {}: a part is stale or damaged{}",
-                                      format_digest(actual), format_digest(expected), remedy));
+  throw InvalidInputError(fmt::format(
+      "input_digest is {}, expected {}: the expected digest is wrong, or a part is stale or damaged{}",
+      format_digest(actual), format_digest(expected), remedy));
 }
 
 void require_digest(const std::string& path, std::uint64_t digest,

@@ -205,9 +205,10 @@ Markup render_job_summaries(std::string_view section_id, std::string_view headin
     if (!is_included(job) || ++count > max_count) continue;
     Markup lines = render_reasons(job);
     if (is_running_or_stalled(job)) {
-      lines += format_markup("<p><span class='label'>Phase:</span> {}, on {} workers, after {}</p>",
-                             format_field(job, "phase"), format_field(job, "worker_count"),
-                             format_elapsed_time(job));
+      lines += format_markup(
+          "<p><span class='label'>Phase:</span> {} <span class='label'>Workers:</span> {} <span "
+          "class='label'>Elapsed:</span> {}</p>",
+          format_field(job, "phase"), format_field(job, "worker_count"), format_elapsed_time(job));
       lines += render_progress(job, hosts);
     }
     summaries += format_markup("<div id='{}-{}'><h3>{}: {}</h3>{}</div>", section_id,
@@ -352,7 +353,8 @@ std::string render_status_page(JobService& service, const std::string& selected_
              "<!doctype html><html lang='en'><head><meta charset='utf-8'><title>dfamin</title>"
              "<meta name='viewport' content='width=device-width, initial-scale=1'>"
              "<link rel='stylesheet' href='/status.css'><script src='/status.js' defer></script>"
-             "<noscript><meta http-equiv='refresh' content='5'></noscript></head><body><h1>dfamin</h1>"
+             "<noscript><meta http-equiv='refresh' content='5'></noscript></head><body><h1><a "
+             "href='/'>dfamin</a></h1>"
              "<p id='stale' hidden></p>"
              "<main>{}{}{}</main></body></html>",
              render_summary(cluster), render_jobs(listing, selected_name, list_node_hosts(cluster)),

@@ -72,6 +72,18 @@ TEST(JobStatusTest, CauseNamesAllLostWorkers) {
   EXPECT_EQ(describe_lost_workers(plan, view, probes), "; in all, 3 nodes (0, 1, 3) were lost");
 }
 
+TEST(JobStatusTest, LostWorkerIsExcludedBeforeItsLeaseExpires) {
+  ClusterView view;
+  Job job;
+  for (NodeId node_id = 0; node_id < 4; ++node_id) {
+    view.nodes[node_id] = {.alive = node_id != 0};
+    job.record.plan.participants.push_back({node_id});
+  }
+  const Probes probes{{1, std::nullopt}, {2, WorkerReport{}}, {3, WorkerReport{}}};
+  EXPECT_THAT(list_excluded_nodes(job, {.participants = {{2}}}, view, /*eligible_nodes=*/{1, 2, 3}, probes),
+              testing::ElementsAre(0, 1));
+}
+
 TEST(JobStatusTest, HistoryKeepsJobsOfOneSizeForEachWorkerCount) {
   const auto get_key = [](std::size_t worker_count) {
     ProgressRecord progress;

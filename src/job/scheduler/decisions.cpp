@@ -268,13 +268,15 @@ std::vector<NodeId> select_avoided_nodes(const JobRecord& job, const ClusterView
 }
 
 std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, const ClusterView& view,
-                                        const std::set<NodeId>& eligible_nodes) {
+                                        const std::set<NodeId>& eligible_nodes, const Probes& probes) {
   std::set<NodeId> node_ids(job.record.excluded_nodes.begin(), job.record.excluded_nodes.end());
   for (const NodeId node_id :
        job.record.has_epoch() ? job.record.plan.get_node_ids() : job.progress.usage.workers)
     node_ids.insert(node_id);
   for (const NodeId node_id : view.get_healthy_node_ids()) node_ids.insert(node_id);
-  for (const NodeId node_id : eligible_nodes) node_ids.erase(node_id);
+  for (const NodeId node_id : eligible_nodes) {
+    if (!probes.contains(node_id) || probes.at(node_id)) node_ids.erase(node_id);
+  }
   for (const NodeId node_id : plan.get_node_ids()) node_ids.erase(node_id);
   return {node_ids.begin(), node_ids.end()};
 }

@@ -89,9 +89,9 @@ std::vector<NodeId> select_avoided_nodes(const JobRecord& job, const ClusterView
                                          std::vector<NodeId> outliers);
 
 /// Returns the nodes that are neither eligible nor in `plan`, although they are healthy or computed `job`
-/// before.
+/// before. One that did not answer its probe is not eligible, even while it has its lease.
 std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, const ClusterView& view,
-                                        const std::set<NodeId>& eligible_nodes);
+                                        const std::set<NodeId>& eligible_nodes, const Probes& probes);
 
 /// A fault names only the workers that were detected first. If `plan` has lost several, returns a suffix for
 /// its cause that names them all.

@@ -181,7 +181,7 @@ void Scheduler::leave_epoch(Job job) try {
   const std::optional<EpochPlan> plan =
       plan_epoch(job.record, *view, select_free_nodes(*term_.snapshot, job.id, candidates));
   if (!plan) return;
-  job.record.excluded_nodes = list_excluded_nodes(job, *plan, *view, candidates);
+  job.record.excluded_nodes = list_excluded_nodes(job, *plan, *view, candidates, {});
   const std::string cause = fmt::format("most nodes did not answer the coordinator, node {}", own_id);
   write_record(job, [&] { return begin_epoch(job, *plan, term_.retries[job.id], cause, get_unix_time()); });
 } catch (const UnavailableError& error) {
@@ -319,7 +319,7 @@ void Scheduler::start_epoch(Job job, const EpochPlan& plan, const std::string& i
     retry = response->retry;
     return write_record(job, [&] { return response->record; });
   }
-  job.record.excluded_nodes = list_excluded_nodes(job, plan, *view, select_eligible_nodes(*view));
+  job.record.excluded_nodes = list_excluded_nodes(job, plan, *view, select_eligible_nodes(*view), probes);
   write_record(job, [&] { return begin_epoch(job, plan, retry, interruption, get_unix_time()); });
 }
 
