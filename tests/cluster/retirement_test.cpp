@@ -39,6 +39,7 @@ class SimulatedCluster {
   }
 
   const std::set<NodeId>& get_retired_nodes() const { return view_.retirement.value().retired_nodes; }
+  bool is_peak_even() const { return view_.retirement.value().is_peak_even; }
   std::vector<NodeId> list_live_nodes() const { return view_.get_healthy_node_ids(); }
   std::size_t count_members() const { return list_live_nodes().size() + lost_nodes_.size(); }
 
@@ -84,6 +85,18 @@ TEST(RetirementTest, RemovalOfAMemberLowersTheMinimumAndThatOfARetiredNodeDoesNo
   EXPECT_THAT(cluster.get_retired_nodes(), IsEmpty());
   cluster.remove_node(2);
   EXPECT_THAT(cluster.get_retired_nodes(), ElementsAre(1));
+}
+
+TEST(RetirementTest, EvenPeakOutlastsARetirementButNoRemoval) {
+  SimulatedCluster cluster(6);
+  cluster.stop_node(0);
+  cluster.stop_node(1);
+  EXPECT_TRUE(cluster.is_peak_even());
+  cluster.remove_node(0);
+  EXPECT_FALSE(cluster.is_peak_even());
+  cluster.add_node();
+  EXPECT_THAT(cluster.get_retired_nodes(), ElementsAre(1));
+  EXPECT_FALSE(cluster.is_peak_even());
 }
 
 TEST(RetirementTest, FirstRecordCountsTheMembersThatAreDown) {

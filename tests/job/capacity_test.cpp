@@ -224,6 +224,17 @@ TEST(SizingTest, SuggestsNoMoreNodesThanAClusterCanHave) {
   EXPECT_FALSE(size_cluster({kLargeShape}, 1, limit_bytes - (1 << 20)).min_node_count);
 }
 
+TEST(AdmissionTest, RetiredNodeUsesTheSlackUnlessItWasReplaced) {
+  ClusterView view = make_view(6);
+  const ResourceEstimate estimate{.memory_bytes = get_admissible_memory(view)};
+  view.nodes[1].alive = false;
+  view.nodes[1].retired = true;
+  view.retirement = {.min_member_count = 5, .retired_nodes = {1}, .is_peak_even = true};
+  EXPECT_NO_THROW(admit_job(estimate, view, 0));
+  view.retirement->is_peak_even = false;
+  EXPECT_THROW(admit_job(estimate, view, 0), JobRefusedError);
+}
+
 class UnequalNodesTest : public testing::TestWithParam<unsigned> {};
 
 TEST_P(UnequalNodesTest, AnotherNodeNeverHurtsAndWhatIsAdmittedHasAPlan) {

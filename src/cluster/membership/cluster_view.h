@@ -59,6 +59,8 @@ struct RetirementRecord {
   /// The peak count of live members, rounded down to an odd number. No retirement leaves fewer members.
   std::size_t min_member_count = 0;
   std::set<NodeId> retired_nodes;  ///< May include nodes that have just returned.
+  /// The peak count is one higher, so one node can be retired without a replacement.
+  bool is_peak_even = false;
 
   bool operator==(const RetirementRecord&) const = default;
 };

@@ -37,7 +37,7 @@ struct VoterRecord {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeInfo, address, zone, thread_count, memory_limit_bytes,
                                                 incarnation, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterRecord, current, desired)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RetirementRecord, min_member_count, retired_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RetirementRecord, min_member_count, retired_nodes, is_peak_even)
 
 /// Each running node has an empty key under its lease.
 inline std::string get_lease_prefix(const std::string& version) {

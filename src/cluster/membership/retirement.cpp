@@ -23,9 +23,13 @@ RetirementRecord plan_retirement(const ClusterView& view, const std::vector<Node
     live_count += node.is_member() && node.has_lease() ? 1 : 0;
   }
   // Only a removal brings the members below the minimum, and so lowers it.
-  record.min_member_count =
-      round_down_to_odd(std::clamp(view.retirement ? view.retirement->min_member_count : member_count,
-                                   std::min(live_count, stable_count), member_count));
+  const bool may_lack_replacement = !record.retired_nodes.empty() && member_count % 2 == 1;
+  const std::size_t peak_count =
+      std::clamp(view.retirement ? view.retirement->min_member_count + (view.retirement->is_peak_even ? 1 : 0)
+                                 : member_count,
+                 std::min(live_count, stable_count), member_count + (may_lack_replacement ? 1 : 0));
+  record.min_member_count = round_down_to_odd(peak_count);
+  record.is_peak_even = peak_count > record.min_member_count;
   for (const NodeId node_id : lost_nodes) {
     if (member_count == record.min_member_count) break;
     record.retired_nodes.insert(node_id);

@@ -97,9 +97,22 @@ std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const Nod
   return bytes;
 }
 
+std::uint64_t get_admissible_memory(const ClusterView& view) {
+  std::vector<NodeId> node_ids = list_member_ids(view);
+  if (view.retirement && view.retirement->is_peak_even &&
+      node_ids.size() == view.retirement->min_member_count) {
+    std::set<std::pair<std::uint64_t, NodeId>> retired_nodes;
+    for (const auto& [node_id, node] : view.nodes) {
+      if (node.retired) retired_nodes.emplace(node.memory_limit_bytes, node_id);
+    }
+    if (!retired_nodes.empty()) node_ids.push_back(retired_nodes.begin()->second);
+  }
+  return get_admissible_memory(view, node_ids);
+}
+
 DiskDemand get_required_disk(const ResourceEstimate& estimate, const ClusterView& view) {
   const std::vector<NodeId> node_ids = list_member_ids(view);
-  const std::uint64_t admissible_bytes = get_admissible_memory(view, node_ids);
+  const std::uint64_t admissible_bytes = get_admissible_memory(view);
   const std::uint64_t surviving_bytes =
       std::min(admissible_bytes,
                get_usable_memory(view, node_ids) * count_surviving_nodes(node_ids.size()) / node_ids.size());
@@ -129,7 +142,7 @@ void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
                       std::span<const std::uint64_t> free_disk_bytes) {
   const std::vector<NodeId> member_ids = list_member_ids(view);
   const std::vector<NodeId> healthy_ids = view.get_healthy_node_ids();
-  const std::uint64_t admissible_bytes = get_admissible_memory(view, member_ids);
+  const std::uint64_t admissible_bytes = get_admissible_memory(view);
   const std::uint64_t memory_bytes = std::min(admissible_bytes, get_usable_memory(view, healthy_ids));
   const DiskDemand disk = get_required_disk(estimate, view);
   if (estimate.memory_bytes <= memory_bytes && disk.fits_disks(member_ids.size(), free_disk_bytes)) return;
@@ -159,7 +172,7 @@ void require_capacity_for_shape(const Shape& shape, ClusterView view, std::size_
     node.memory_limit_bytes = largest.memory_limit_bytes;
   }
   const std::vector<NodeId> node_ids = list_member_ids(view);
-  const std::uint64_t memory_bytes = get_admissible_memory(view, node_ids);
+  const std::uint64_t memory_bytes = get_admissible_memory(view);
   const ResourceEstimate estimate = estimate_resources({shape});
   if (estimate.memory_bytes <= memory_bytes || node_ids.empty()) return;
   throw JobRefusedError(fmt::format("job does not fit: for its {} states alone {}, with slack for failures",

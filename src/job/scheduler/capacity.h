@@ -40,6 +40,9 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
 /// Returns the usable memory without the slack for failures: a tenth, or the largest node if that is more.
 /// Up to the memory of two such nodes, there is no slack. Another node never lowers the result.
 std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const NodeId> node_ids);
+/// That of the members. A node that was retired without a replacement counts too: the slack is for its
+/// failure, and must not be subtracted again.
+std::uint64_t get_admissible_memory(const ClusterView& view);
 
 /// Returns the free disk space that a job needs once its input is stored. That includes scratch files, unless
 /// the survivors of a tolerated outage have the memory to do without.

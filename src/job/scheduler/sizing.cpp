@@ -43,8 +43,7 @@ ClusterView make_cluster_view(std::size_t node_count, std::uint64_t memory_limit
 }
 
 std::uint64_t get_cluster_memory(std::size_t node_count, std::uint64_t memory_limit_bytes) {
-  const ClusterView view = make_cluster_view(node_count, memory_limit_bytes);
-  return get_admissible_memory(view, list_member_ids(view));
+  return get_admissible_memory(make_cluster_view(node_count, memory_limit_bytes));
 }
 
 std::optional<std::size_t> count_remaining_doublings(InputStatistics input, std::uint64_t cluster_bytes) {
