@@ -167,8 +167,8 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
               .automaton.rows);
     } else if (stage == JobStage::kComplete) {
       add_result(store, read_result_manifest(store, job.record.result));
+      store.add_segments(list_grouped_segments(store, job.record));
     }
-    if (stage != JobStage::kAbandoned) store.add_segments(list_grouped_segments(store, job.record));
   });
   const SegmentSurvey irreplaceable = survey;
   if (data == SurveyedData::kAll)
@@ -179,8 +179,10 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
     });
   if (data == SurveyedData::kAll && stage == JobStage::kUploading)
     survey += store.run_survey([&] { store.add_segments(read_unfinished_segments(node.etcd, job)); });
-  if (data == SurveyedData::kAll && stage == JobStage::kSealed)
+  if (data == SurveyedData::kAll && stage == JobStage::kSealed) {
+    survey += store.run_survey([&] { store.add_segments(list_grouped_segments(store, job.record)); });
     survey += survey_checkpoints(node.etcd, store, job);
+  }
   if (!survey.is_redundant || (data == SurveyedData::kAll && stage == JobStage::kSealed)) {
     // The segments of a job that has moved on may have been deleted.
     const std::optional<Job> current = find_job(node.etcd, job.name);

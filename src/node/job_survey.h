@@ -19,8 +19,8 @@ struct JobSurvey {
 
 enum class SurveyedData : std::uint8_t {
   kIrreplaceable,  ///< The symbol names, and the finished parts, the input or the result.
-  /// Also the checkpoints, unfinished parts and member lists. Their lost segments are ignored, since they are
-  /// computed or uploaded again, or only serve comparisons.
+  /// Also the checkpoints, grouped shard files, unfinished parts and member lists. Their lost segments are
+  /// ignored, since they are computed or uploaded again, or only serve comparisons.
   kAll,
 };
 

@@ -206,7 +206,15 @@ Job discard_lost_checkpoint(Job job) {
   const CheckpointRef lost = job.progress.get_resume_checkpoint();
   std::vector<CheckpointRef> fallbacks = job.progress.fallback_checkpoints;
   std::erase_if(fallbacks, [&](const CheckpointRef& fallback) { return fallback.segment == lost.segment; });
-  if (job.progress.checkpoint.size != 0) ++job.record.attempt;
+  JobSpecification& input = job.record.specification;
+  const bool is_grouped = input.has_shards() && !input.needs_grouping();
+  if (is_grouped) {
+    // The lost segment may be one of the grouped rows, which every checkpoint needs.
+    input.initial_checkpoint = input.shards.records;
+    input.shards.mapping = {};
+    fallbacks.clear();
+  }
+  if (job.progress.checkpoint.size != 0 || is_grouped) ++job.record.attempt;
   job.progress = job.progress.make_next_attempt();
   job.progress.fallback_checkpoints = std::move(fallbacks);
   job.record.correct_recoveries(lost.round, job.progress.get_resume_checkpoint().round);

@@ -60,7 +60,7 @@ FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fa
                                double now, double unix_time);
 
 /// Returns `job` without the checkpoint from which it would resume. If that undoes commits, it is in a new
-/// attempt with the same seed.
+/// attempt with the same seed. A job of shard files groups them again.
 Job discard_lost_checkpoint(Job job);
 
 /// The probes before an epoch. A node that did not answer has no report.

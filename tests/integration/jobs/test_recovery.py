@@ -133,6 +133,26 @@ def test_job_recomputes_a_lost_checkpoint(start_cluster, deep_input, expected_re
     assert {entry["resumed_from_round"] for entry in status["recoveries"] if "lost:" in entry["cause"]} == {0}
 
 
+@pytest.mark.parametrize("pause_condition", [{"step": "checking records"}, {"min_round": 1, "is_save": True}],
+                         ids=["before-a-commit", "after-a-commit"])
+def test_job_groups_its_shard_files_again_if_their_rows_are_lost(start_cluster, tmp_path, pause_condition):
+    cluster = start_cluster(3)
+    shard = tmp_path / "input.shard"
+    cluster.run("generate", "ids", "--states", 5000, "--symbols", 8, "-o", shard)
+    with JobPause("shards", **pause_condition) as pause:
+        cluster.run("submit", "shards", shard, "--workers", 3)
+        pause.wait_until_reached(cluster)
+        cluster.stop_nodes()
+    for path in cluster.directory.glob(f"node-*/data/fragments/*-{SCRATCH_RETENTION}-*.pack"):
+        path.unlink()
+    cluster.start_nodes()
+    assert cluster.run_json("wait", "shards")["attempt"] == 2
+    cluster.run("download", "shards", "-o", tmp_path / "job.dfa", "--state-map", tmp_path / "job.map")
+    cluster.run("minimize", shard, "-o", tmp_path / "local.dfa", "--state-map", tmp_path / "local.map")
+    for suffix in ("dfa", "map"):
+        assert (tmp_path / f"job.{suffix}").read_bytes() == (tmp_path / f"local.{suffix}").read_bytes()
+
+
 def test_status_and_wait_name_the_missing_quorum(start_cluster, small_input):
     cluster = start_cluster(3)
     status = cluster.run_json("submit", "small", small_input, "--wait")
