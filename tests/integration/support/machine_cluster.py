@@ -1,5 +1,6 @@
 """A cluster of `cluster init` whose nodes run from copies of their directories, as on real machines."""
 
+import errno
 import http.client
 import json
 import os
@@ -8,6 +9,7 @@ import re
 import select
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 from collections.abc import Iterable, Iterator
@@ -39,6 +41,17 @@ def wait_for_process_groups(group_ids: list[int]) -> None:
             assert poller.poll(1000 * TIMEOUT_SECONDS), f"process {int(process_id)} outlasts SIGKILL"
 
 
+def reserve_subnet(lock: socket.socket) -> str:
+    """Returns three bytes of a loopback address, which no other test gets until `lock` is closed."""
+    while True:
+        subnet = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+        try:
+            lock.bind(f"\0dfamin-subnet-{subnet}")
+            return subnet
+        except OSError as error:
+            assert error.errno == errno.EADDRINUSE
+
+
 class MachineCluster(LocalCluster):
     """A context manager. `options` are those of `cluster init` and `cluster add`."""
 
@@ -48,8 +61,8 @@ class MachineCluster(LocalCluster):
         self.node_binary = BINARY
         self.options = ("--threads", "1", "--memory-mib", "512", *options)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        # The process ID separates the clusters of concurrent test processes.
-        self._subnet = f"127.{os.getpid() % 254 + 1}.{random.randint(0, 255)}"
+        self._subnet_lock = socket.socket(socket.AF_UNIX)
+        self._subnet = reserve_subnet(self._subnet_lock)
         self.create_directory()
 
     def __enter__(self) -> "MachineCluster":
@@ -59,6 +72,7 @@ class MachineCluster(LocalCluster):
         self.stop_processes(self.processes)
         for directory in list(self.root.rglob("etcd")):
             shutil.rmtree(directory, ignore_errors=True)
+        self._subnet_lock.close()
 
     def create_directory(self) -> None:
         hosts_file = self.root / "hosts.txt"
