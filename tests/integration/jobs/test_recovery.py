@@ -203,14 +203,17 @@ def test_urgent_job_interrupts_another_which_resumes(start_cluster, deep_input, 
     assert urgent_status["finished_at"] < status["finished_at"] < last_status["finished_at"]
 
 
-def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, expected_result, small_input):
-    cluster = start_cluster(3)
-    with hold_deep_job(cluster, deep_input, expected_result) as status:
-        restart_with_setting(cluster, "memory_limit_mib", 79)  # Leaves about 3 MB a node for jobs.
+def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, small_input, tmp_path):
+    cluster, path = start_cluster(3), tmp_path / "large.dfa"
+    cluster.run("generate", "layered", "--states", 2_000_000, "--symbols", 2, "--depth", 200, "-o", path)
+    report = cluster.run_json("minimize", path, "-o", tmp_path / "out.dfa", "--threads", 2)
+    expected_result = {field: report[field] for field in RESULT_FIELDS}
+    with hold_deep_job(cluster, path, expected_result) as status:
+        restart_with_setting(cluster, "memory_limit_mib", 128)  # The least that is supported.
     assert "of memory" in wait_for_status(cluster, "deep", lambda job: job["state"] == "stalled")["reason"]
 
     assert re.search(r"needs [\d.]+ \w+ of memory and [\d.]+ \w+ of disk",
-                     cluster.run("submit", "refused", deep_input, exit_code=1).stderr)
+                     cluster.run("submit", "refused", path, exit_code=1).stderr)
     assert cluster.run_json("submit", "small", small_input, "--wait")["state"] == "complete"
 
     restart_with_setting(cluster, "memory_limit_mib", 0)
