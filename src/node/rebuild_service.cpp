@@ -7,6 +7,7 @@
 #include "cluster/membership/records.h"
 #include "cluster/membership/stored_cluster_keys.h"
 #include "cluster/provisioning/recovery.h"
+#include "etcd/supervisor/legacy_start.h"
 #include "node/rebuild_import.h"
 
 namespace dfamin {
@@ -139,19 +140,21 @@ std::vector<NodeAddress> RebuildService::list_stored_addresses(const std::set<No
   });
 }
 
-/// Later voters of an earlier release wait until this fork has an etcd with another cluster ID.
+/// A fork from before a growth has the etcd cluster ID of the later voters until it is rebuilt.
 void RebuildService::request_isolation_if_needed() {
   const EtcdHistory history = membership_.get_history();
+  if (history.generation.nonce != 0 || Clock::now() < next_isolation_time_) return;
   const VoterList later_voters = membership_.get_diverged_voters();
-  if (history.generation.nonce != 0 || Clock::now() < next_isolation_time_ ||
-      history.member_changes.covers_node_ids(later_voters.get_required_id_count()))
+  const bool is_fork = !history.member_changes.covers_node_ids(later_voters.get_required_id_count());
+  if (!is_fork && !(std::filesystem::exists(NodeFiles(config_).etcd_directory / kPossibleForkMarker) &&
+                    has_current_publication()))
     return;
   next_isolation_time_ = Clock::now() + kIsolationRetryInterval;
   RebuildRequest request{.generation = history.generation, .is_automatic = true};
   for (const NodeAddress& voter : later_voters.addresses) {
-    if (voter.id >= history.member_changes.node_id_count) request.silent_nodes.insert(voter.id);
+    if (is_fork && voter.id >= history.member_changes.node_id_count) request.silent_nodes.insert(voter.id);
   }
-  spdlog::warn("event=rebuild_due reason=\"this etcd is from before the addition of later voters\"");
+  spdlog::warn("event=rebuild_due reason=\"this etcd {} from before a growth\"", is_fork ? "is" : "may be");
   request_rebuild(request);
 }
 

@@ -21,8 +21,9 @@ node that joined meanwhile would make all nodes refuse their own cluster. As a s
 
 That alone was not enough. The first run of the fix merged the logs again: node 0 became the coordinator of both histories, and stored a copy of the job under another ID. Its writes
 are checked only against revisions, which can coincide. So the two etcd clusters must not meet: the fork rebuilds its etcd, which changes the cluster ID, and the later voters wait for that.
-A rebuild after every start of a restored member of an earlier release would also cover a partition, but would stall each upgrade with a reboot.
+A fork that is stopped or cut off when the later voters start hears of them too late. So an etcd of an earlier release that has started without an intact voter is always rebuilt after
+the migration. That costs an upgrade with a reboot of all machines one rebuild, like any power failure.
 
-**Left open.** The logs can still merge if both sides start while they cannot reach each other, and then reconnect. If the later voters are no quorum, they keep their databases and stay out, and `cluster status` reports a fork.
+**Left open.** The logs can still merge if the fork has run under the earlier release, and the sides first meet after both have started. If the later voters are no quorum, they keep their databases and stay out, and `cluster status` reports a fork.
 
-**Test.** `test_migrated_node_from_before_the_growth_erases_no_later_voter`: `higher_revision` and `rebuilt` fail before the fix.
+**Test.** `test_migrated_node_from_before_the_growth_erases_no_later_voter`. Before the fix, a higher revision of the fork's voter list, or a rebuild of the fork, lost the job in the one run of each.

@@ -7,6 +7,7 @@
 #include "etcd/client/etcd_gateway.h"
 #include "etcd/client/mirror_snapshot.h"
 #include "etcd/supervisor/identity_marker.h"
+#include "etcd/supervisor/legacy_start.h"
 
 namespace dfamin {
 namespace {
@@ -24,6 +25,11 @@ constexpr auto kDiscoveryDuration = 5s;
 /// `cluster up` gives all nodes one host 127.X.Y.1 and one directory, so they are rolled back together.
 bool is_local_cluster(const NodeConfig& config) {
   return config.address.host.starts_with("127.") && config.address.host.ends_with(".1");
+}
+
+bool lacks_intact_voter(const MemberObservation& observation) {
+  return observation.self.disk != DiskState::kIntact &&
+         std::ranges::count(observation.peers, DiskState::kIntact, &VoterReport::disk) == 0;
 }
 
 }  // namespace
@@ -161,6 +167,8 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
     case MemberAction::kWait:
       return log_wait_reason(reason);
     case MemberAction::kRestart:
+      if (lacks_intact_voter(observation) && !is_local_cluster(context_.config))
+        write_file_atomically(files_.etcd_directory / kPossibleForkMarker, "");
       return member_.restart_process();
     case MemberAction::kLeave:
       leave_cluster();

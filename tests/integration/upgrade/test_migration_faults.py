@@ -35,28 +35,35 @@ def assert_has_job(cluster, name):
     assert_downloads(cluster, name, cluster.run_json("status", name)["digest"])
 
 
-def raise_voter_list_revision(cluster):
-    """Node 0 rewrites its voter list at a higher revision than that of nodes 1 and 2."""
+def upgrade_fork(cluster):
+    cluster.node_binary = BINARY
+    cluster.start_processes([0])
+    wait_until(lambda: cluster.get_job_code("job", 0) == 404)
+
+
+def upgrade_fork_with_later_voter_list(cluster):
+    """The old release first runs node 0, whose voter list gets a higher revision than that of the others."""
+    cluster.start_processes([0])
     request = {"key": base64.b64encode(b"mirrored/cluster/v1/voters").decode()}
     request["value"] = wait_until(lambda: cluster.call_etcd(0, "kv/range", request))["kvs"][0]["value"]
     min_revision = 2 * max(cluster.read_saved_revision(node_id) for node_id in (1, 2))
     wait_until(lambda: cluster.call_etcd(0, "kv/put", request) and get_revision(cluster, 0) > min_revision)
     wait_until(lambda: cluster.read_saved_revision(0) > min_revision)
-
-
-def reboot_and_rebuild(cluster):
-    """All machines reboot, and node 0 rebuilds its etcd before the others start."""
     cluster.stop_processes([0], signal.SIGTERM)
-    for node_id in range(3):
-        cluster.simulate_reboot(node_id)
-    cluster.start_processes([0])
+    upgrade_fork(cluster)
+
+
+def upgrade_fork_and_reboot_others(cluster):
+    upgrade_fork(cluster)
     wait_until(lambda: cluster.count_rebuilds() and cluster.get_job_code("job", 0) == 404)
+    for node_id in (1, 2):
+        cluster.simulate_reboot(node_id)
 
 
-@pytest.mark.parametrize("advance_fork", [
-    lambda cluster: None, raise_voter_list_revision, reboot_and_rebuild,
+@pytest.mark.parametrize("start_fork", [
+    upgrade_fork, upgrade_fork_with_later_voter_list, upgrade_fork_and_reboot_others,
 ], ids=["migrated", "higher_revision", "rebuilt"])
-def test_migrated_node_from_before_the_growth_erases_no_later_voter(tmp_path, small_input, advance_fork):
+def test_migrated_node_from_before_the_growth_erases_no_later_voter(tmp_path, small_input, start_fork):
     with MachineCluster(tmp_path, 1) as cluster:
         start_old_release(cluster)
         cluster.stop_processes([0], signal.SIGTERM)
@@ -66,10 +73,7 @@ def test_migrated_node_from_before_the_growth_erases_no_later_voter(tmp_path, sm
         complete_old_job(cluster, "job", small_input)
         cluster.stop_processes(range(3), signal.SIGTERM)
         replace_directory(tmp_path / "image", cluster.get_machine(0))
-        cluster.node_binary = BINARY
-        cluster.start_processes([0])
-        wait_until(lambda: cluster.get_job_code("job", 0) == 404)
-        advance_fork(cluster)
+        start_fork(cluster)
         cluster.start_processes([1, 2])
         wait_until(lambda: cluster.get_job_code("job", 1) == 200)
         cluster.start_all()
