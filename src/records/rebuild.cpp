@@ -46,8 +46,13 @@ MemberList choose_member_list(const Reports& reports) {
   return chosen->members;
 }
 
+/// As many as the stored data tolerates. With a minority at every size, a power failure of 400 machines would
+/// wait for 399 of them.
 std::size_t count_possible_rollbacks(std::size_t member_count, const RebuildOptions& options) {
-  return std::min(options.max_rollback_count, (std::max<std::size_t>(member_count, 1) - 1) / 2);
+  constexpr std::size_t kAnyMinorityLimit = 31;
+  const std::size_t minority_size = (std::max<std::size_t>(member_count, 1) - 1) / 2;
+  return std::min(options.max_rollback_count,
+                  member_count <= kAnyMinorityLimit ? minority_size : (member_count + 2) / 3);
 }
 
 /// The members that may lack a record which they have acknowledged.
