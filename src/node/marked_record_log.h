@@ -1,6 +1,9 @@
 // Local evidence that a node's record store is the one that it last wrote, by the method of
 // identity_marker.h. An incremental restore keeps the unchanged marker, so the store's revision and promise
 // are recorded with it.
+//
+// `chown` and `chmod` also change the marker's identity. So a clean stop creates a *stop marker*, which the
+// next start deletes, and records its birth time together with the digest of the records.
 #pragma once
 
 #include "base/periodic_task.h"
@@ -24,15 +27,18 @@ class MarkedRecordLog : public RecordLog {
   struct Marker {
     StoreState state;
     Revision revision = 0;
+    std::uint64_t digest = 0;
 
     bool operator==(const Marker&) const = default;
   };
 
-  void inspect_marker(StoreContent& content) const;
+  /// Returns whether only the stop marker shows that the store is unchanged.
+  bool inspect_marker(StoreContent& content) const;
   void update_marker(const StoreContent& content);
-  void write_marker();
+  void write_marker(bool is_stopping = false);
 
   const NodeFiles files_;
+  const std::filesystem::path stop_marker_ = files_.store_marker.string() + "-stop";
   const bool no_disk_rollback_;
   RecordLog& log_;
   std::mutex mutex_;  // Guards `marker_`.
