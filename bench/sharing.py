@@ -83,15 +83,16 @@ def is_running(process_id: int) -> bool:
         return False
 
 
-def generate_input(directory: str, family: str, state_count: int) -> Input:
+def generate_input(directory: str, family: str, state_count: int, seed: int) -> Input:
     path = Path(directory, f"{family}-{state_count}.dfa.zst")
-    report = run_json(DEFAULT_BINARY, "generate", family, "--states", state_count, "-o", path)
+    report = run_json(DEFAULT_BINARY, "generate", family, "--states", state_count, "--seed", seed, "-o", path)
     return Input(path, report["minimal_state_count"])
 
 
 def draw_small_inputs(options: argparse.Namespace, directory: str) -> list[Input]:
     """Each size has twice the states and half the jobs of the previous one."""
-    inputs = [generate_input(directory, "ids", MIN_STATE_COUNT << size) for size in range(options.sizes)]
+    inputs = [generate_input(directory, "ids", MIN_STATE_COUNT << size, options.seed)
+              for size in range(options.sizes)]
     return random.Random(options.seed).choices(inputs, [0.5**size for size in range(options.sizes)],
                                                k=options.jobs)
 
@@ -169,7 +170,8 @@ def main() -> None:
     samples: dict[tuple[str, Path], list[float]] = defaultdict(list)
     with tempfile.TemporaryDirectory(dir=options.directory) as root:
         inputs = [] if options.workload == "replace" else draw_small_inputs(options, root)
-        large = inputs[0] if options.workload == "rate" else generate_input(root, "product", options.states)
+        large = (inputs[0] if options.workload == "rate"
+                 else generate_input(root, "product", options.states, options.seed))
         for binary in options.binaries * options.repeats:
             with start_cluster(binary, options) as cluster:
                 figures = (measure_beside(cluster, options, large, inputs) if options.workload == "beside"

@@ -66,7 +66,7 @@ def time_jobs(options: argparse.Namespace, directory: Path) -> dict[tuple[str, f
     parts = [directory / f"part-{index}.dfa.zst" for index in range(options.nodes)]
     for index, part in enumerate(parts):
         generated = run_json(options.binary, "generate", options.family, "--states", options.states,
-                             "--part", f"{index}/{options.nodes}", "-o", part)
+                             "--seed", options.seed, "--part", f"{index}/{options.nodes}", "-o", part)
     cases = [("none", 0.0), *((fault, start) for fault in options.faults for start in options.starts)]
     times: dict[tuple[str, float], list[float]] = defaultdict(list)
     for fault, start in cases * options.repeats:
@@ -87,6 +87,7 @@ def main() -> None:
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--family", default="product", help="of `dfamin generate`")
     parser.add_argument("--states", type=int, default=20_000_000, help="of the input")
+    parser.add_argument("--seed", type=int, default=1, help="of the input")
     parser.add_argument("--nodes", type=int, default=16, help="at least 3, and at most the number of cores")
     parser.add_argument("--faults", nargs="+", choices=list(BUSY_LOOP_COUNTS)[1:], default=["third", "kill"],
                         help="the speed of the slow node, or kill")
