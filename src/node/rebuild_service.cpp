@@ -257,7 +257,7 @@ std::set<NodeId> RebuildService::find_nodes(const RebuildRequest& request) {
 
 RebuiltRecords RebuildService::run_attempt(const RebuildRequest& request, const std::set<NodeId>& nodes,
                                            RebuildOptions options) {
-  Rebuild rebuild(nodes, std::move(options));
+  Rebuild rebuild(nodes, options);
   while (!rebuild.get_result()) {
     if (stop_source_.stop_requested()) throw UnavailableError("the node is shutting down");
     std::map<NodeId, std::future<Bytes>> calls;

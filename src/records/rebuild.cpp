@@ -184,8 +184,7 @@ std::optional<std::string> find_loss_risk(const MemberList& members, const Repor
   return risk ? risk : find_list_risk(members.previous_members, reports, options);
 }
 
-Rebuild::Rebuild(const std::set<NodeId>& nodes, RebuildOptions options)
-    : nodes_(nodes), options_(std::move(options)) {
+Rebuild::Rebuild(const std::set<NodeId>& nodes, RebuildOptions options) : nodes_(nodes), options_(options) {
   for (const NodeId node : nodes) queries_[node] = {};
 }
 
