@@ -11,7 +11,7 @@
 4. **Do 16 billion states of 64 symbols take 15 minutes on 400 machines, one of which is lost?** They need over a terabyte of memory. On the same machines: the
    main job on the final program, and as shard files.
 
-## Answers
+## Two billion states on 16 machines, and 4.4 billion in their own numbering
 
 Single runs of commit `82d22d38`'s program, on virtual machines of 2 cores, 8 GiB and 24 GiB of free disk, with default settings. Each machine piped
 `generate --part I/N -o -` into `upload`, so the upload includes the generation.
@@ -40,3 +40,33 @@ Single runs of commit `82d22d38`'s program, on virtual machines of 2 cores, 8 Gi
 - **Wrong guess:** that memory would decide the machine count. Admission demanded 108 machines for the disks of the scattered job, and 52 for its memory.
 
 The cluster cost 75 core-hours.
+
+## 4.4 billion states in a scattered numbering, and shard files
+
+Single runs of commit `e0df8852` on 80 such machines, with default settings.
+
+| | `product --symbols 8 --reduction 1.7 --numbering sharded`, seed 23 | `product --reduction 1.7 --shard-layout source`, seed 22 |
+| --- | ---: | ---: |
+| states; symbols | 4.4 billion; 8 | 395 million; 64 |
+| input | piped from the generator | 79 shard files of 6.4 GB on the machines' disks |
+| workers | 76, then 75 | 78 |
+| fault | one machine destroyed in round 3 | none |
+| **first byte to a verified result, s** | **2,013** | **60** |
+| upload | 76 | 24 |
+| grouping; its check and the load | | 9; 7 |
+| load and reachability | 343 | 1 |
+| regions, and the recovery | 373 | 4 |
+| rounds | 914, for 233 | 9, for 13 |
+| output | 67 | 2 |
+| verification | 238 | 5 |
+| result | the known 2,640,000,032 states | the known 237 million |
+| peak memory of a node, GB | 7.4 | not fetched |
+| peak disk of one node, GB | 11.2 | not measured |
+
+- **The scattered job fits now, but it is slow:** 35 µs of a machine for each state, against 11 for 64 symbols in their own numbering. With 8 symbols the rule kept the numbering, so most targets
+  were ghosts, and a node sent 520 bytes a state. The search of trees took over 210 exchanges, and the sweep rounds did not finish the input.
+  We did not try the same job with a renumbering, so whether the rule chose wrongly is open.
+- **The lost machine cost about 170 s,** from its destruction until round 3 was under way again. Most of that rebuilt the regions.
+- The shard uploaders spent 8.8 s in user mode and 9.7 s in the kernel, because their files exceed the page cache.
+
+The cluster cost 102 core-hours.
