@@ -130,5 +130,17 @@ TEST_F(JobLifecycleTest, OnlyAnIdWithoutARecordGetsATombstoneOnRequest) {
   EXPECT_THAT(find_unrecorded_ids(get_client(), {5}), IsEmpty());
 }
 
+TEST_F(JobLifecycleTest, EmptyUploadOfAnEarlyReleaseKeepsTheFragmentsOfItsIdUntilTheRequest) {
+  const JobRecord early_record{.digest_formula = DigestFormula::kSeeded};
+  erase_job(get_client(), create_job(get_client(), "empty", 1, early_record));
+  const Job uploaded = create_job(get_client(), "uploaded", 2, early_record);
+  get_client().put_key(JobKeys("uploaded").get_part_key(7), "part");
+  erase_job(get_client(), uploaded);
+  EXPECT_THAT(list_tombstone_ids(), ElementsAre(1, 2));
+  EXPECT_THAT(find_unrecorded_ids(get_client(), {1, 2}), ElementsAre(1));
+  erase_unrecorded_id(get_client(), 1);
+  EXPECT_THAT(find_unrecorded_ids(get_client(), {1}), IsEmpty());
+}
+
 }  // namespace
 }  // namespace dfamin

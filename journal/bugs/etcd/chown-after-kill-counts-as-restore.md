@@ -9,6 +9,9 @@ in place.
 only narrow that window. Neither was built. The installation recipe no longer uses `chown`, and the cluster resumes when all
 voters run.
 
+The record store had no such evidence even after a clean stop. That showed only once `cluster wait` implied admission. A stop now creates a second file, which the next start deletes, and records
+its birth time with the digest of the records. The first marker's birth time would not do: a backup of `data` and `run` that is copied back in place keeps it.
+
 **Cost.** None, since there is no fix.
 
 **Test.** `test_changed_permissions_after_a_crash_are_no_restore`, which is expected to fail.
