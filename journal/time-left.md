@@ -55,6 +55,11 @@ The price is that a third of the polls have no estimate: none is given in the fi
 in their early block counts to fail the check. The largest error was an early estimate, when little but `index` had set the pace.
 The pace is the mean since the start, so it lags behind a change of speed, and repeated work after a fault makes it too pessimistic.
 
+On a real cluster the old estimate gave a job of 37 s "about 22 min", from an unrelated reference. Since the pace needs 15% of the reference's
+time, an estimate from it is now below six times the job's own computing time. Another job said "about 32.9 s" at the start of a verification of 4 minutes.
+Without a reference, the rate of the output used to stand in for that of the verification; now only the verification's own rate counts.
+Neither job was run again.
+
 ## A lost quorum
 
 With three of five nodes paused for 20 s, the epoch survived, and the pause used to count as rounds. Time with neither progress nor a

@@ -86,7 +86,7 @@ std::string describe_time_left(const json& status) {
     return "about " + format_duration(seconds) + (has_reference ? ", judging by job " + reference : "");
   if (status.at("state") != "running") return "unknown until the job runs";
   if (has_reference) return "unknown: its progress does not yet allow a comparison with job " + reference;
-  return find_phase_index(format_field(status, "phase")) <= static_cast<int>(Phase::kRounds)
+  return find_phase_index(format_field(status, "phase")) <= static_cast<int>(Phase::kOutput)
              ? "unknown: no complete job had a similar size and worker count"
              : "unknown until this step advances";
 }

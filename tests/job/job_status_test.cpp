@@ -144,6 +144,18 @@ TEST(JobStatusTest, CauseNamesALossOfTheQuorumOnlyOnEvidence) {
             "most voters were down or had no quorum; fault");
 }
 
+TEST(JobStatusTest, RateOfTheOutputGivesNoEstimateForTheVerification) {
+  Job job = make_running_job();
+  ProgressMeter meter(job.progress, /*now=*/0);
+  meter.record_progress({Phase::kOutput, 8, 1200}, 0);
+  meter.record_step({"writing rows", 0, 2000, 1}, 0);
+  meter.record_step({"writing rows", 1000, 2000, 1}, 10);
+  EXPECT_LT(job.progress.seconds_left, 0);
+  meter.record_progress({Phase::kVerification, 8, 1200}, 20);
+  meter.record_step({"checking the result", 0, 2000, 0}, 21);
+  EXPECT_LT(job.progress.seconds_left, 0);
+}
+
 TEST(JobStatusTest, EstimateExtrapolatesTheSweepsAndExpires) {
   Job job = make_running_job();
   ProgressMeter meter(job.progress, /*now=*/0);

@@ -87,6 +87,12 @@ TEST(TimeLeftTest, ApproachesThePaceOfRoundsThatAreTwiceAsFastOrTwiceAsSlow) {
   }
 }
 
+TEST(TimeLeftTest, IgnoresTheDurationOfAFarSlowerReference) {
+  const Outcome outcome = simulate_run({}, {simulate_run({.time_factor = 50, .round_count = 500}).summary});
+  for (const Sample& sample : outcome.estimates)
+    ASSERT_LT(sample.estimated_seconds, 6 * sample.elapsed_seconds);
+}
+
 TEST(TimeLeftTest, IsAbsentFromTheRoundsOfAnInputOfHalfOrTwiceTheDepth) {
   const JobSummary previous = simulate_run({}).summary;
   for (const std::uint32_t round_count : {60, 240}) {

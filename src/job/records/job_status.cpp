@@ -49,13 +49,14 @@ nlohmann::json count_down(double seconds_left, double elapsed_seconds) {
   return include_if(seconds_left > elapsed_seconds, seconds_left - elapsed_seconds);
 }
 
-/// Without a comparable job, only the last phases have an estimate, from their own rate.
+/// The verification also has an estimate from its own rate. That omits some steps, so it is a lower bound.
 TimeEstimate estimate_time_left(const Job& job, const JobSnapshot& snapshot,
                                 const std::map<std::string, double>& phase_seconds, double idle_seconds) {
   if (!job.record.has_epoch()) return {};
   TimeEstimate estimate = estimate_from_history(snapshot.history, job, sum_computing_seconds(phase_seconds))
                               .value_or(TimeEstimate{});
-  if (estimate.seconds_left <= 0 && is_progress_current(job) && job.progress.seconds_left > idle_seconds)
+  if (is_progress_current(job) &&
+      job.progress.seconds_left - idle_seconds > std::max(0.0, estimate.seconds_left))
     return {.seconds_left = job.progress.seconds_left - idle_seconds};
   return estimate;
 }

@@ -88,7 +88,8 @@ void ProgressMeter::record_step(const Step& step, double now) {
   if (step.name != record_.step.name || fraction < record_.step.fraction)
     begin_step(step.name, fraction, now);
   record_.step.fraction = fraction;
-  is_in_sweep_ = step.later_sweep_count.has_value();
+  // The rate of the output says nothing about the verification, which can take many times as long.
+  is_in_sweep_ = step.later_sweep_count.has_value() && record_.current.phase == Phase::kVerification;
   if (fraction > step_start_fraction_) {
     const double step_seconds = (now - step_start_time_) / (fraction - step_start_fraction_);
     record_.step.seconds_left = step_seconds * (1 - fraction);
