@@ -131,6 +131,14 @@ CertifiedKey issue_node_certificate(const CertifiedKey& authority, const std::st
                                 issuer.get(), issuer_key.get());
 }
 
+std::time_t get_validity_start(const std::string& certificate) {
+  const Certificate parsed(PEM_read_bio_X509(open_text(certificate).get(), nullptr, nullptr, nullptr));
+  std::tm time{};
+  if (parsed && ASN1_TIME_to_tm(X509_get0_notBefore(parsed.get()), &time) == 1) return timegm(&time);
+  ERR_clear_error();
+  return 0;
+}
+
 std::string generate_token(std::size_t byte_count) {
   std::vector<unsigned char> bytes(byte_count);
   check_result(RAND_bytes(bytes.data(), static_cast<int>(byte_count)) == 1);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <ctime>
 #include <string>
 #include <string_view>
 
@@ -19,6 +20,9 @@ CertifiedKey generate_certificate_authority(const std::string& cluster_name);
 /// Valid as a TLS server for `host` (a name or a numeric address) and for loopback, and as a TLS client.
 CertifiedKey issue_node_certificate(const CertifiedKey& authority, const std::string& common_name,
                                     const std::string& host);
+
+/// Returns the Unix time from which the PEM text `certificate` is valid, or 0 if it is malformed.
+std::time_t get_validity_start(const std::string& certificate);
 
 /// Returns `byte_count` cryptographically random bytes in hexadecimal.
 std::string generate_token(std::size_t byte_count);

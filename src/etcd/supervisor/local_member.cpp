@@ -2,8 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "base/machine.h"
+#include "config/credentials.h"
 #include "etcd/client/revision_offset.h"
 #include "etcd/supervisor/identity_marker.h"
 #include "net/rpc.h"
@@ -25,6 +27,13 @@ struct MembersFile {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembersFile, members, bootstrap_token)
+
+/// A marker that predates the validity of the CA is of an earlier cluster: joining this one needs TLS.
+bool may_own_unnamed_marker(const NodeConfig& config) {
+  struct stat marker = {};
+  return stat(NodeFiles(config).unnamed_joined_marker.c_str(), &marker) == 0 &&
+         marker.st_mtime >= get_validity_start(read_file(config.credentials.ca_file));
+}
 
 }  // namespace
 
@@ -101,8 +110,7 @@ VoterReport LocalMember::get_report() const {
   complete_report_(report);
   report.has_joined = report.recorded_voters.revision > 0 || has_formation_record(config_) ||
                       std::filesystem::exists(files_.state);
-  report.has_only_unnamed_marker =
-      !report.has_joined && std::filesystem::exists(files_.unnamed_joined_marker);
+  report.has_only_unnamed_marker = !report.has_joined && may_own_unnamed_marker(config_);
   report.has_joined |= report.has_only_unnamed_marker;
   return report;
 }

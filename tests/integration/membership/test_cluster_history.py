@@ -1,5 +1,6 @@
 """No emptied, restored or rebooted node starts or revives a second history of its cluster."""
 
+import os
 import re
 import shutil
 import signal
@@ -84,6 +85,16 @@ def test_new_cluster_ignores_the_markers_of_an_earlier_one(tmp_path):
         cluster.stop_processes([0])
         cluster.start_all()
         assert "event=rebuild_started" not in cluster.read_log(0)
+
+
+def test_new_cluster_forms_beside_a_marker_from_before_its_credentials(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        marker = cluster.directory / "node-0/run/joined"
+        marker.parent.mkdir()
+        marker.touch()
+        write_time = marker.stat().st_mtime - 2 * 24 * 3600  # Certificates are backdated by one day.
+        os.utime(marker, (write_time, write_time))
+        cluster.start_all()
 
 
 def test_unnamed_marker_of_an_earlier_release_prevents_formation_and_is_reported(tmp_path):

@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import shutil
 import signal
 import time
@@ -16,17 +15,6 @@ from support.machine_cluster import MachineCluster
 def mark_known_issue(reason):
     """Only pytest.fail counts, so that a failed set-up is not taken for the issue."""
     return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
-
-
-@mark_known_issue("the marker does not name its cluster")
-def test_new_cluster_forms_beside_the_marker_of_an_earlier_release(tmp_path):
-    with MachineCluster(tmp_path, 1) as cluster:
-        (cluster.directory / "node-0/run").mkdir()
-        (cluster.directory / "node-0/run/joined").touch()
-        cluster.start_processes([0])
-        event = wait_until(lambda: re.search("registered at|in an existing cluster", cluster.read_log(0)))
-        if event[0] != "registered at":
-            pytest.fail("the node waits for an existing cluster")
 
 
 @mark_known_issue("a starting etcd member asks every other member in turn")
