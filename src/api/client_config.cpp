@@ -10,7 +10,7 @@
 namespace dfamin {
 namespace {
 
-/// A comment, because clients up to 0.3.0 reject an unknown key.
+/// A comment, because clients of 0.4.0 reject an unknown key.
 constexpr std::string_view kAddedNodePrefix = "# added_node =";
 
 }  // namespace

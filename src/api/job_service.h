@@ -84,10 +84,8 @@ class JobService {
   /// the job's ID, so that a delayed copy of a later request cannot mark another job.
   virtual PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) = 0;
 
-  /// Creates the job if `name` is free. Unless `options.is_checked`, applies check_parts to `part`, and
-  /// throws its conflict.
-  virtual UploadSession begin_upload(const std::string& name, const PartRange& part,
-                                     const BeginOptions& options) = 0;
+  /// If `job_id` is 0, creates the job if `name` is free. The caller compares `part` through check_parts.
+  virtual UploadSession begin_upload(const std::string& name, const PartRange& part, JobId job_id) = 0;
 
   /// Checks and durably stores `segment`, as DatasetWriter passes it to SegmentStore::put_segment. Its pieces
   /// are adjacent and inside `part`, and `checksum` is their transition checksum. For a shard file, it comes

@@ -83,11 +83,6 @@ struct JobSymbols {
 /// Of names without tables. Releases before 0.5.0 store it in one etcd transaction.
 inline constexpr std::size_t kMaxSymbolContentSize = 1 << 20;
 
-struct BeginOptions {
-  JobId job_id = 0;         ///< If not 0, the job must have this ID, and is never created.
-  bool is_checked = false;  ///< The client compares the header through check_parts.
-};
-
 struct FinishOptions {
   JobId job_id = 0;
   std::optional<std::uint64_t> digest;  ///< digest_rows of all the parts.

@@ -61,10 +61,8 @@ PartCheckResult ApiClient::check_parts(const std::string& name, JobId job_id, co
   return result;
 }
 
-UploadSession ApiClient::begin_upload(const std::string& name, const PartRange& part,
-                                      const BeginOptions& options) {
-  const std::string target =
-      make_job_target(name, "/uploads?job_id={}&checked={:d}", options.job_id, options.is_checked);
+UploadSession ApiClient::begin_upload(const std::string& name, const PartRange& part, JobId job_id) {
+  const std::string target = make_job_target(name, "/uploads?job_id={}&checked=1", job_id);
   return request_json(*transport_, {"POST", target, view_as_bytes(json(part).dump())});
 }
 

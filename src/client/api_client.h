@@ -33,7 +33,7 @@ class ApiClient {
   /// Names the job that it replaces, so that a delayed copy of its request cannot replace a later one.
   void create_job(const std::string& name, JobId job_id);
   PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check);
-  UploadSession begin_upload(const std::string& name, const PartRange& part, const BeginOptions& options);
+  UploadSession begin_upload(const std::string& name, const PartRange& part, JobId job_id);
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                std::uint64_t checksum, ByteSpan segment);
   void store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols);

@@ -25,8 +25,8 @@ class ShardUploader {
 
   void upload_file(const ShardFile& shard) {
     const PartRange range = make_shard_range(shard.header.shape, shard.header.shard_index);
-    const auto session = std::make_shared<const UploadSession>(
-        client_.begin_upload(name_, range, {summary_.job_id, /*is_checked=*/true}));
+    const auto session =
+        std::make_shared<const UploadSession>(client_.begin_upload(name_, range, summary_.job_id));
     if (std::exchange(summary_.job_id, session->job_id) == 0)
       check_.find_and_check_job(session->job_id, options_.observe_job_id);
     const std::size_t part_index = parts_.size();

@@ -87,7 +87,7 @@ class Uploader {
   void begin_part(FinishedPart part) {
     if (parts_.empty()) summary_.job_id = check_.get_result().job_id;
     session_ = std::async(std::launch::deferred, [this, range = part.range, job_id = summary_.job_id] {
-      return client_.begin_upload(name_, range, {job_id, /*is_checked=*/true});
+      return client_.begin_upload(name_, range, job_id);
     });
     if (parts_.empty()) {
       const UploadSession& session = session_.get();

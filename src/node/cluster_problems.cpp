@@ -45,6 +45,8 @@ void add_damage_problem(json& problems, const json& nodes, const std::vector<Vot
                    match_reports(reports, &VoterReport::is_damaged));
 }
 
+constexpr const char* kOldestRollingVersion = "0.4.0";
+
 void add_version_problems(json& problems, const json& nodes, const std::string& cluster_version) {
   const auto is_newer = [&](const json& node) {
     return node.at("state") == "standby" &&
@@ -54,9 +56,14 @@ void add_version_problems(json& problems, const json& nodes, const std::string& 
                    fmt::format("Install version {} on them.", cluster_version),
                    [&](const json& node) { return node.at("state") == "standby" && !is_newer(node); });
   if (std::ranges::none_of(nodes, is_newer)) return;
+  const bool allows_rolling_upgrade = strverscmp(cluster_version.c_str(), kOldestRollingVersion) >= 0;
   add_node_problem(
       problems, nodes, "On standby for an upgrade",
-      "The cluster switches when a majority of its nodes run that version: start or upgrade the others.",
+      allows_rolling_upgrade
+          ? "The cluster switches when a majority of its nodes run that version: start or upgrade the others."
+          : fmt::format("Nodes before version {} cannot run beside them. Stop all nodes, install version {} "
+                        "on each, and start them.",
+                        kOldestRollingVersion, get_program_version()),
       is_newer);
   // A removed node delays the upgrade only until it is drained, which shows once it is the last one.
   add_node_problem(problems, nodes, "The upgrade waits for",

@@ -58,10 +58,9 @@ class NodeJobService : public JobService {
     return uploads_.check_parts(name, job_id, check);
   }
 
-  UploadSession begin_upload(const std::string& name, const PartRange& part,
-                             const BeginOptions& options) override {
+  UploadSession begin_upload(const std::string& name, const PartRange& part, JobId job_id) override {
     require_quorum();
-    return uploads_.begin_upload(name, part, options);
+    return uploads_.begin_upload(name, part, job_id);
   }
 
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,

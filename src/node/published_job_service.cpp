@@ -81,11 +81,10 @@ class PublishedJobService : public JobService {
     return result;
   }
 
-  UploadSession begin_upload(const std::string& name, const PartRange& part,
-                             const BeginOptions& options) override {
-    if (options.job_id == 0) adopt_before_creation(name);
+  UploadSession begin_upload(const std::string& name, const PartRange& part, JobId job_id) override {
+    if (job_id == 0) adopt_before_creation(name);
     UploadSession session;
-    const auto operation = [&] { return make_claim(session = service_->begin_upload(name, part, options)); };
+    const auto operation = [&] { return make_claim(session = service_->begin_upload(name, part, job_id)); };
     run_until_published(name, operation, Access::kOther, [&] { return !session.is_stored; });
     return session;
   }

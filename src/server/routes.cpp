@@ -9,6 +9,7 @@
 #include "api/legacy_fields.h"
 #include "api/protocol.h"
 #include "automaton/digest.h"
+#include "base/program_version.h"
 #include "server/limits.h"
 #include "server/metrics.h"
 #include "server/request_body.h"
@@ -108,9 +109,14 @@ HttpResponse check_parts(JobService& service, RouteRequest& request) {
 }
 
 HttpResponse begin_upload(JobService& service, RouteRequest& request) {
-  const BeginOptions options{parse_parameter<JobId>(request, "job_id", 0), parse_flag(request, "checked")};
-  return make_json_response(
-      service.begin_upload(request.job_name, parse_body<PartRange>(request.body), options));
+  if (!parse_flag(request, "checked")) {
+    throw InvalidInputError(fmt::format(
+        "clients before release 0.4.0 cannot upload (query parameter checked: expected 1); install dfamin {} "
+        "on this client",
+        get_program_version()));
+  }
+  return make_json_response(service.begin_upload(request.job_name, parse_body<PartRange>(request.body),
+                                                 parse_parameter<JobId>(request, "job_id", 0)));
 }
 
 HttpResponse store_symbols(JobService& service, RouteRequest& request) {

@@ -20,8 +20,7 @@ class MockJobService : public JobService {
   MOCK_METHOD(PartCheckResult, check_parts, (const std::string&, JobId, const PartCheck&), (override));
   MOCK_METHOD(void, store_symbols, (const std::string&, JobId, const JobSymbols&), (override));
   MOCK_METHOD(JobSymbols, get_symbols, (const std::string&, JobId), (override));
-  MOCK_METHOD(UploadSession, begin_upload, (const std::string&, const PartRange&, const BeginOptions&),
-              (override));
+  MOCK_METHOD(UploadSession, begin_upload, (const std::string&, const PartRange&, JobId), (override));
   MOCK_METHOD(SegmentReceipt, store_segment,
               (const std::string&, JobId, const PartRange&, std::uint64_t, Bytes), (override));
   MOCK_METHOD(void, finish_parts, (const std::string&, const FinishOptions&, std::span<const FinishedPart>),

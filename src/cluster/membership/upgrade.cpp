@@ -24,14 +24,7 @@ bool is_upgrade_due(const ClusterView& view, const std::string& version) {
 void upgrade_cluster(const MembershipContext& context) {
   const auto view = context.views.get_value();
   const std::string& version = context.config.program_version;
-  if (view->version == version) return;
-  // Up to 0.3.0, only a key outside the view says that a node is drained.
-  ClusterView drained_view = *view;
-  for (auto& [node_id, node] : drained_view.nodes) node.drained = node.removed;
-  if (!is_upgrade_due(drained_view, version)) return;
-  for (const auto& [node_id, node] : view->nodes) {
-    if (node.alive && !node.drained && !context.etcd.get_key(make_node_key(kDrainedPrefix, node_id))) return;
-  }
+  if (!is_upgrade_due(*view, version)) return;
   const std::string prefix = get_lease_prefix(view->version);
   const Transaction upgrade{{compare_no_write_after(prefix, prefix + '~', view->revision),
                              compare_mod_revision(kVersionKey, view->version_revision)},

@@ -114,37 +114,26 @@ PartCheckResult UploadService::check_parts(const std::string& name, JobId job_id
   });
 }
 
-UploadSession UploadService::begin_upload(const std::string& name, const PartRange& part,
-                                          const BeginOptions& options) {
+UploadSession UploadService::begin_upload(const std::string& name, const PartRange& part, JobId job_id) {
   validate_job_name(name);
   validate_next_part(nullptr, part);
   const auto snapshot = node_.mirror.get_snapshot();
   const Job* known = snapshot->find_job(name);
   if (!part.is_shard() && (known == nullptr || known->record.state == JobState::kUploading))
     require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
-  return serve_upload(name, options.job_id, [&](std::optional<Job> job) {
-    if (!job && options.job_id != 0) job = read_job(node_.etcd, name, options.job_id);
+  return serve_upload(name, job_id, [&](std::optional<Job> job) {
+    if (!job && job_id != 0) job = read_job(node_.etcd, name, job_id);
     if (!job && known != nullptr) job = find_job(node_.etcd, name);
-    if (!job) {
-      JobRecord initial = make_new_record();
-      initial.records_symbol_names = options.is_checked;
-      job = find_or_create_job(node_.etcd, name, initial);
-    }
-    require_job_id(*job, options.job_id);
+    if (!job) job = find_or_create_job(node_.etcd, name, make_new_record());
+    require_job_id(*job, job_id);
     require_not_abandoned(*job);
     UploadSession session{.job_id = job->id,
                           .is_stored = job->record.state != JobState::kUploading,
                           .hash_key = get_hash_key(*job),
                           .digest_formula = job->record.digest_formula};
-    // The creation was the latest write of all, so the job has nothing yet.
-    if (job->read_revision == job->create_revision) return session;
-    UploadReply reply = session.is_stored ? UploadReply() : coordinator_.run_action(*job, BeginPart{part});
-    if (!options.is_checked) {
-      const PartCheckResult checked = check_part_headers(context_, *job, {{part}});
-      if (!checked.conflict.empty()) throw JobConflictError(checked.conflict);
-      session.is_stored = checked.is_stored[0];
-    }
-    if (!session.is_stored) session.receipts = collect_receipts(*job, part, std::move(reply));
+    // If the creation was the latest write of all, the job has nothing yet.
+    if (!session.is_stored && job->read_revision != job->create_revision)
+      session.receipts = collect_receipts(*job, part, coordinator_.run_action(*job, BeginPart{part}));
     return session;
   });
 }

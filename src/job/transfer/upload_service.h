@@ -12,7 +12,7 @@ class UploadService {
       : node_(node), stores_(stores), coordinator_(node) {}
 
   PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) const;
-  UploadSession begin_upload(const std::string& name, const PartRange& part, const BeginOptions& options);
+  UploadSession begin_upload(const std::string& name, const PartRange& part, JobId job_id);
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                std::uint64_t checksum, Bytes segment);
   void store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols) const;

@@ -89,7 +89,7 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
 
     cluster.run("upload", job_name, small_input)
     [part] = call("list_parts", name=job_name)
-    job = {"name": job_name, "job_id": call("begin_upload", name=job_name, body=part)["job_id"]}
+    job = {"name": job_name, "job_id": call("begin_upload", name=job_name, checked=1, body=part)["job_id"]}
     call("store_segment", status=400, body=b"not a segment", checksum=0, first_state=0,
          row_count=part["row_count"], **part["shape"], **job)
     checked = call("check_parts", body={"parts": [part]}, **job)
@@ -171,7 +171,7 @@ def test_request_is_refused_before_its_body_is_sent(cluster, headers, expected_s
                 "first_state": 0, "row_count": 1}),
 ], ids=["empty", "no fields", "deep", "overflow"])
 def test_invalid_body_creates_no_job(cluster, job_name, body):
-    assert cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads", body).status == 400
+    assert cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads?checked=1", body).status == 400
     cluster.run("status", job_name, exit_code=2)
 
 

@@ -75,6 +75,6 @@ def count_receipts(cluster, job_name, path):
     _, _, symbol_count, state_count, start_state, _, _ = HEADER.unpack_from(path.read_bytes())
     shape = {"state_count": state_count, "symbol_count": symbol_count, "start_state": start_state}
     part = json.dumps({"shape": shape, "first_state": 0, "row_count": state_count})
-    responses = [cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads", part, node_id=node_id)
+    responses = [cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads?checked=1", part, node_id=node_id)
                  for node_id in range(cluster.node_count)]
     return min(len(json.loads(response.body)["receipts"]) for response in responses)

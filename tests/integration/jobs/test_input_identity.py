@@ -97,7 +97,7 @@ def test_created_job_refuses_uploads_without_its_id(cluster, job_name, inputs):
         cluster.run("submit", job_name, *old_parts, exit_code=2)
         cluster.run("upload", job_name, old_parts[0], *replaced_option, exit_code=2)
         post_json(cluster, job_name, "checks", {"parts": []}, status=400)
-        post_json(cluster, job_name, "uploads", WHOLE_PART, status=400)
+        post_json(cluster, job_name, "uploads?checked=1", WHOLE_PART, status=400)
         post_json(cluster, job_name, "parts?job_id=0", [], status=400)
         cluster.run("upload", job_name, *new_parts, *id_option)
         status = cluster.run_json("submit", job_name, *id_option, "--wait")
@@ -159,7 +159,7 @@ def test_delayed_requests_do_not_affect_the_job_of_a_later_create(cluster, job_n
         post_json(cluster, job_name, target, None, status=409)
     for target, body in [("checks", {"parts": [WHOLE_PART]}), ("uploads", WHOLE_PART), ("parts", []),
                          ("submit", None)]:
-        post_json(cluster, job_name, f"{target}?job_id={replaced_id}", body, status=404)
+        post_json(cluster, job_name, f"{target}?job_id={replaced_id}&checked=1", body, status=404)
     for job_id in (0, replaced_id):
         post_json(cluster, job_name, f"refusals?job_id={job_id}&submission=1",
                   {"is_different_input": True, "reason": "delayed"})
@@ -274,12 +274,18 @@ def test_old_client_cannot_mix_inputs(cluster, job_name, inputs):
     assert cluster.run_json("status", job_name)["state"] == "uploading"
 
 
-def test_digest_confirms_a_named_job_that_refused_other_rows_of_release_0_3_0(cluster, job_name, inputs):
+def test_upload_of_release_0_3_0_is_refused_and_changes_nothing(cluster, job_name, inputs):
+    def upload_with_old_client(path):
+        process = run_old_client(cluster, "upload", job_name, path, exit_code=2, release="0.3.0")
+        assert "install dfamin" in process.stderr
+
     path = write_text(Path("input.att"), "0 1 a\n1 2 b\n2\n")
+    upload_with_old_client(path)
+    cluster.run("status", job_name, exit_code=2)
     cluster.run("submit", job_name, path, "--wait")
-    run_old_client(cluster, "upload", job_name, write_text(Path("old.att"), "0 1 b\n1 2 a\n2\n"), exit_code=2,
-                   release="0.3.0")
-    cluster.run("wait", job_name, *cluster.make_digest_option(path))
+    upload_with_old_client(path)
+    upload_with_old_client(write_text(Path("old.att"), "0 1 b\n1 2 a\n2\n"))
+    cluster.run("wait", job_name)
 
 
 @pytest.mark.parametrize("rebuilds_etcd", [False, True])

@@ -58,7 +58,8 @@ def test_node_records_a_refusal_without_a_report(cluster, job_name, parts, comma
     cluster.run(*command, job_name, *parts[:2])
     before = cluster.run_json("status", job_name)
     if difference == "header":
-        post_json(cluster, job_name, "uploads", {**WHOLE_PART, "shape": {**SHAPE, "start_state": 1}}, 409)
+        part = {**WHOLE_PART, "shape": {**SHAPE, "start_state": 1}}
+        assert post_json(cluster, job_name, "checks", {"parts": [part]})["conflict"]
     else:
         part = {"range": {**WHOLE_PART, "row_count": 1}, "checksum": 0, "hash": [1, 2], "receipts": [],
                 "members": []}

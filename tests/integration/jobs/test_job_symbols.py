@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
-from support.local_cluster import run_program
+from support.local_cluster import LocalCluster, run_program
 from support.part_files import encode_table, write_parts
 from support.small_automata import write_text
 
@@ -78,13 +78,26 @@ def test_table_of_a_deleted_job_never_names_a_later_one(cluster, job_name, tmp_p
     check_download(cluster, job_name, arguments[0], *(["--symbol-table", table] if table.exists() else []))
 
 
-def test_job_of_an_earlier_client_keeps_the_names_in_its_local_table(cluster, job_name):
+@pytest.fixture
+def upgraded_cluster(tmp_path, job_name):
+    """Has a job that release 0.3.0 has computed from abcd.att."""
     old_binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
     for name in ("abcd", "abce"):  # With 4 symbols, both releases compute one digest.
         write_text(Path(f"{name}.att"), "".join(f"0 1 {symbol}\n" for symbol in name) + "1\n")
-    run_program(old_binary, "submit", job_name, "abcd.att", "--wait", *cluster.make_digest_option("abcd.att"),
-                env=cluster.environment)
+    cluster = LocalCluster(tmp_path / "cluster", 1)
+    try:
+        for arguments in (("cluster", "up", "--nodes", "1", "--directory", cluster.directory),
+                          ("submit", job_name, "abcd.att", "--wait"),
+                          ("cluster", "down", "--directory", cluster.directory)):
+            run_program(old_binary, *arguments, env=cluster.environment)
+        cluster.start_nodes()
+        yield cluster
+    finally:
+        cluster.stop_nodes()
 
+
+def test_job_of_an_earlier_release_keeps_the_names_in_its_local_table(upgraded_cluster, job_name):
+    cluster = upgraded_cluster
     assert f"{job_name}.syms" in cluster.run("download", job_name, "-o", "output.att").stderr
     cluster.run("download", job_name, "-o", job_name, exit_code=2)
     check_download(cluster, job_name, "abcd.att", "--symbol-table", f"{job_name}.syms")

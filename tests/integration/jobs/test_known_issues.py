@@ -4,10 +4,9 @@ import signal
 import subprocess
 
 import pytest
-from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from support.job_steps import SCRATCH_RETENTION, hold_deep_job
 from support.known_issues import KnownIssueError, require_promise
-from support.local_cluster import TIMEOUT_SECONDS, wait_until
+from support.local_cluster import wait_until
 from support.recorded_cluster import restore_cluster
 from support.small_automata import write_text
 
@@ -61,17 +60,6 @@ def test_named_copy_outlasts_its_unnamed_source(dfamin, tmp_path):
     process = dfamin.run("convert", copy, "-o", "-", exit_code=None)
     require_promise(process.returncode == 0, process.stderr)
     assert "a" in process.stdout
-
-
-@pytest.mark.skipif(not find_release_binary("0.3.0"), reason=MISSING_BINARY_MESSAGE)
-def test_digest_confirms_a_named_job_that_refused_an_old_client(cluster, job_name, tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    path = write_text(tmp_path / "input.att", "0 1 a\n1 2 b\n2\n")
-    cluster.run("submit", job_name, path, "--wait")
-    subprocess.run([find_release_binary("0.3.0"), "upload", job_name, path],
-                   env=cluster.environment, timeout=TIMEOUT_SECONDS)
-    process = cluster.run("wait", job_name, *cluster.make_digest_option(path), exit_code=None)
-    require_promise(process.returncode == 0, process.stderr)
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])

@@ -50,7 +50,7 @@ def test_job_with_a_lost_input_is_not_retried(start_cluster, small_input):
 def test_requests_whose_clients_have_left_delay_no_other(start_cluster):
     cluster = start_cluster(1)
     query = {**SHAPE, "first_state": 0, "row_count": STATE_COUNT,
-             "job_id": post_json(cluster, "job", "uploads", PART)["job_id"]}
+             "job_id": post_json(cluster, "job", "uploads?checked=1", PART)["job_id"]}
     target, segment = f"/v1/jobs/job/segments?{urlencode(query)}&checksum=", encode_segment(0, [1, 0])
 
     def fetch_checksum():

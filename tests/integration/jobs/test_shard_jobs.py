@@ -132,7 +132,8 @@ def test_upload_resumes_after_a_truncated_stream(cluster, job_name, tmp_path):
     def interrupt_upload():
         error = cluster.run("upload", job_name, "truncated.shard.zst", "--threads", 1, exit_code=2).stderr
         assert "shard_index 0 is truncated" in error
-        return json.loads(cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads", part).body)["receipts"]
+        response = cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads?checked=1", part)
+        return json.loads(response.body)["receipts"]
 
     wait_until(interrupt_upload)
     summary = cluster.run_json("upload", job_name, "a.shard.zst", "--threads", 3)

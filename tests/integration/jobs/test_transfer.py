@@ -122,7 +122,8 @@ def test_upload_resumes_after_an_interruption(cluster, job_name, tmp_path):
 
     def interrupt_upload():
         cluster.run("upload", job_name, truncated_path, "--threads", 1, exit_code=2)
-        return json.loads(cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads", part).body)["receipts"]
+        response = cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads?checked=1", part)
+        return json.loads(response.body)["receipts"]
 
     wait_until(interrupt_upload)
     summary = cluster.run_json("upload", job_name, path)

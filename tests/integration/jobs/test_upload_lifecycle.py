@@ -41,7 +41,7 @@ def test_part_must_have_each_state_once(cluster, job_name, states, status):
 
 
 def test_complete_job_hashes_a_late_segment_without_storing_it(cluster, job_name, tmp_path):
-    job_id = post_json(cluster, job_name, "uploads", PART)["job_id"]
+    job_id = post_json(cluster, job_name, "uploads?checked=1", PART)["job_id"]
     paths = write_parts(tmp_path, [encode_table([0] * STATE_COUNT, state_count=STATE_COUNT)])
     _, early_receipt = send_segment(cluster, job_name, job_id, 0, [1, 0])
     cluster.run("submit", job_name, *paths, "--wait")
@@ -52,9 +52,10 @@ def test_lost_input_is_neither_accepted_nor_awaited_nor_resumed(start_cluster, s
     cluster = start_cluster(1)
     small_digest = cluster.make_digest_option(small_input)
     cluster.run("upload", "uploaded", small_input)
-    send_segment(cluster, "partial", post_json(cluster, "partial", "uploads", PART)["job_id"], 0, [1, 0])
+    job_id = post_json(cluster, "partial", "uploads?checked=1", PART)["job_id"]
+    send_segment(cluster, "partial", job_id, 0, [1, 0])
     wait_until(lambda: cluster.run_json("status", "partial")["uploaded_state_count"])
-    assert post_json(cluster, "partial", "uploads", PART)["receipts"]
+    assert post_json(cluster, "partial", "uploads?checked=1", PART)["receipts"]
     names = [f"accepted-{index}" for index in range(4)]
     with JobPause(names[0]):
         for name in names:
@@ -66,13 +67,13 @@ def test_lost_input_is_neither_accepted_nor_awaited_nor_resumed(start_cluster, s
                     ["upload", names[-1], small_input]):
         assert "input is lost" in cluster.run(*command, exit_code=1).stderr
     assert cluster.run_json("status", "uploaded")["state"] == "uploading"
-    assert not post_json(cluster, "partial", "uploads", PART)["receipts"]
+    assert not post_json(cluster, "partial", "uploads?checked=1", PART)["receipts"]
 
 
 @pytest.mark.parametrize("event", ["deletion", "loss of the quorum"])
 def test_request_ends_when_it_cannot_succeed(start_cluster, event):
     cluster = start_cluster(3)
-    job_id = post_json(cluster, "job", "uploads", PART)["job_id"]
+    job_id = post_json(cluster, "job", "uploads?checked=1", PART)["job_id"]
     restart_with_setting(cluster, "disk_reserve_mib", 2**30)  # Every write waits for its timeout.
     start_time = time.monotonic()
     with ThreadPoolExecutor(1) as pool:

@@ -146,9 +146,21 @@ class MixedCluster:
         wait_until(lambda: list_node_states(self.cluster, 0) == list(expected))
 
 
-@pytest.mark.parametrize("release", RELEASES[1:])  # The nodes of the first release must all stop first.
-def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path, release):
-    version = read_version(BINARY)
+def test_node_beside_release_0_3_0_refuses_requests_and_names_the_upgrade_step(tmp_path):
+    old = ("0.3.0", True, False)
+    with ExitStack() as stack:
+        nodes = MixedCluster(stack, tmp_path, "0.3.0")
+        for node_id in range(NODE_COUNT):
+            nodes.restart_node(node_id, nodes.old_binary)
+        nodes.cluster.run("status", "complete")
+        nodes.restart_node(0, BINARY)
+        nodes.wait_for_states((read_version(BINARY), False, True), old, old)
+        wait_until(lambda: b"Stop all nodes" in nodes.cluster.send_request("GET", "/v1/cluster").body)
+        assert nodes.cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
+
+
+def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path):
+    release, version = "0.4.0", read_version(BINARY)
     old, standby, new = (release, True, False), (version, False, True), (version, True, False)
     with ExitStack() as stack:
         nodes = MixedCluster(stack, tmp_path, release)
@@ -161,10 +173,8 @@ def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path, r
             table = nodes.cluster.run("cluster", "status", exit_code=None).stdout
             assert [row.split()[2] for row in table.splitlines()[1:4]] == [version, release, release]
         assert nodes.cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
-        if release == "0.4.0":
-            (tmp_path / "a.shard").write_bytes(encode_shard(Records(1, 0, 1)))
-            error = nodes.cluster.run("upload", "shards", "a.shard", exit_code=1).stderr
-            assert "finish its upgrade" in error
+        (tmp_path / "a.shard").write_bytes(encode_shard(Records(1, 0, 1)))
+        assert "finish its upgrade" in nodes.cluster.run("upload", "shards", "a.shard", exit_code=1).stderr
         nodes.restart_node(1, BINARY)
         nodes.wait_for_states(standby, standby, old)
         nodes.restart_node(2, BINARY)
@@ -172,7 +182,7 @@ def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path, r
         check_recorded_jobs(nodes.cluster)
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 def test_old_node_in_an_upgraded_cluster_gets_no_work(tmp_path, release):
     new = (read_version(BINARY), True, False)
     with ExitStack() as stack:
@@ -184,8 +194,6 @@ def test_old_node_in_an_upgraded_cluster_gets_no_work(tmp_path, release):
         wait_until(lambda: nodes.is_admitted(0) and nodes.is_admitted(1))
         nodes.restart_node(2, nodes.old_binary)
         check_recorded_jobs(nodes.cluster)
-        # A node of the first release never registers.
-        old = (read_version(BINARY), False, False) if release == RELEASES[0] else (release, False, True)
-        nodes.wait_for_states(new, new, old)
+        nodes.wait_for_states(new, new, (release, False, True))
         nodes.restart_node(2, BINARY)
         nodes.wait_for_states(new, new, new)
