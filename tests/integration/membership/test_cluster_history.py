@@ -253,7 +253,8 @@ def test_recovery_outranks_later_voters_and_revisions(tmp_path, small_input):
         # Its segments are on a node that the survivor never heard of.
         assert "cannot be adopted" in cluster.wait_for_problem(f"Job lost with ID {lost_id}")
         assert [(job["name"], job["job_id"]) for job in cluster.run_json("jobs")] == [("kept", kept_id)]
-        assert list(tmp_path.glob(f"machine-3/data/fragments/{lost_id}-*"))
+        # Repair may move them off node 3.
+        wait_until(lambda: len(list(tmp_path.glob(f"machine-*/data/fragments/{lost_id}-2-*"))) >= 3)
         complete_job(cluster, "lost", small_input)
         for name in ("kept", "lost"):
             assert_downloads(cluster, name, digest)
