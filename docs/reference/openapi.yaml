@@ -139,8 +139,9 @@ paths:
         - {$ref: "#/components/parameters/OptionalJobId"}
         - name: checked
           in: query
-          description: 1 if the client calls `check_parts`. Otherwise this request refuses a contradicting part.
-          schema: &flag {enum: [0, 1], default: 0}
+          required: true
+          description: States that the client calls `check_parts`. Clients before 0.4.0 omit it, and get 400.
+          schema: {const: 1}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Part"}}}
@@ -246,7 +247,7 @@ paths:
           description: >-
             1 makes a sealed job show the reason too. With a `job_id` of 0, it also creates an empty job for it if
             the name is free.
-          schema: *flag
+          schema: &flag {enum: [0, 1], default: 0}
       requestBody:
         required: true
         content:
