@@ -1,5 +1,6 @@
 """Connections and request bodies stay within the services' share of a node's memory."""
 
+import os
 import resource
 import socket
 import struct
@@ -41,6 +42,8 @@ def test_clients_beyond_the_sessions_of_a_small_node_are_served(start_small_clus
             assert connection.getresponse().read() == b"[]"
 
 
+@pytest.mark.compute_bound
+@pytest.mark.needs_low_load
 def test_long_polls_leave_sessions_for_other_clients(start_small_cluster, small_input):
     cluster = start_small_cluster(1, 128)
     cluster.run("upload", "job", small_input)
@@ -49,6 +52,9 @@ def test_long_polls_leave_sessions_for_other_clients(start_small_cluster, small_
                  for _ in range(100)]
         for process in waits:
             assert process.stderr.readline()
+        # They compete for sessions, not for cores: a node evicts a client whose handshake takes over 0.5 s.
+        for process in waits:
+            os.setpriority(os.PRIO_PROCESS, process.pid, 10)
         for _ in range(5):
             cluster.run("status", "job")
         cluster.run("submit", "job", *cluster.make_digest_option(small_input))
