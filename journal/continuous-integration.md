@@ -25,3 +25,8 @@ fault schedules passed under the load above, most of which had the same priority
 - pytest-xdist hands each process a run of consecutive tests, and the long schedules are consecutive. They now come first, and go out one at a time.
 - A fault that is triggered by a phase can miss it. `interrupted_output` and `hash1` therefore fail unless the traces show an epoch that ended in their step.
   Three of the former's four faults did in its first run.
+- CTest orders by the durations of its last run, which a fresh clone lacks. Two engine tests took 290 and 306 s of a run of 415 s on overloaded cores, and started
+  after 400 others. `LONG_TESTS` now starts them first. We did not measure the gain; it is at most the 110 s by which the run exceeded its longest test.
+- The Python step has almost no idle tail: its tests, with the heavy ones counted twice, take about 1,200 s on 16 processes, and the step took 1,303 s. Only more
+  processes would shorten it, and those would share cores.
+- The cache of clang-tidy hit for 25 of 25 sampled sources in another clone.

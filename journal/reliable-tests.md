@@ -64,6 +64,25 @@ A sleep before "nothing happened" also passes if nothing ran. The test of a lost
 A general counter of the runs of each `PeriodicTask` would serve the rest, but adds a metric for a few tests, so we left it out. The sleeps that remain are
 the durations of faults, and waits for a request or a periodic check that leaves no trace.
 
+## Failures under overload
+
+Three CI runs in a row each failed in another test. Reading the tests found two races. Running them with 3 to 4 processes a core, at a load average of
+150 to 240, found the rest. Each failure had a cause other than slowness, except the last.
+
+| test | cause | fix |
+| --- | --- | --- |
+| `unequal1`, twice blamed on the host | **The product.** Six nodes retire one that is down for 20 s. Admission then subtracted its slack again, and refused every later job. The schedule passed only if its next submission came within those 20 s. | The [retirement](retirement.md) record keeps whether the peak was even, and admission counts a node that was not replaced. |
+| any two tests, in 2 of 3 runs with 22 to 24 processes | Their loopback subnets, made of a process ID modulo 254 and a random byte, were equal. The log said `Address already in use`, and the test waited 300 s. | A cluster holds an abstract socket with the name of its subnet. |
+| a recovery by 0.3.0 whose databases did not diverge | The test killed etcd once a key was in its file. We infer that the kill preceded the write of the meta page. | It first requests a snapshot, which commits. |
+| the fragments of a job that cannot be adopted | Repair had moved them to another node. | The test counts the copies on all nodes. |
+| a small job at `memory_limit_mib = 79` | A node that had received an upload already used all that a job may fill. | 128 MiB, and ten times the states |
+| a lost checkpoint (by reading) | The last recovery need not be that of the loss, because the job can grow afterwards. | The tests read all recoveries. |
+| `stop_processes` (by reading) | It waited for the node, but not for its etcd member. | It waits for the process group. |
+| 100 clients of `wait` beside a `status` | The node has 42 sessions, so 58 clients repeat their TLS handshakes, and that of `status` timed out. One of 6 runs failed, also with the 100 at a lower priority, which made the runs three times faster. | The lower priority, four cores, and `needs_low_load`. The server still has no queue for sessions. |
+
+In the same overload, progress checks took 121 s of 180 in `frequent2`, 138 s in `unequal1`, and at most 47 s in 11 other schedules. The host stole
+17 to 45% of the processor time in most samples with all cores busy, and 1 to 2% in those with idle cores. So these two no longer start with the other heavy tests.
+
 ## Continuous integration
 
 - The objects, the released programs and the passes of clang-tidy are cached outside the checkout. One source took 24 s to check, and 0.45 s from the cache.
