@@ -74,6 +74,7 @@ in these entries are language models.
 - [Memory limit](memory-limit.md): enforcing it, and what a job does beyond it.
 - [Warm memory](warm-memory.md): the cost of a page's first touch.
 - [Progress](progress.md): telling a working job from a hung one.
+- [Node delays](node-delays.md): naming the nodes that delayed a job.
 - [Time left](time-left.md): where the estimate comes from.
 
 ## Storage and membership
