@@ -39,9 +39,10 @@ class JobPause:
     def wait_until_reached(self, cluster: CommandRunner) -> Any:
         """Returns the job's status once it shows the point. With `is_save`, the checkpoint is committed."""
         def get_paused_status() -> Any:
+            # The marker is read first, so that the status is not older than the pause.
+            position = json.loads(self._marker.read_text()) if self._marker.exists() else {}
             status = cluster.run_json("status", self._name)
             assert status["state"] not in ("complete", "failed"), f"no pause at {self._condition}: {status}"
-            position = json.loads(self._marker.read_text()) if self._marker.exists() else {}
             if position.get("number") != self._condition["number"] or status["state"] != "running":
                 return None
             if self._condition["is_save"]:
