@@ -8,7 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 from support.cluster_steps import restart_with_setting
-from support.job_steps import SCRATCH_RETENTION, hold_deep_job, wait_for_status
+from support.job_steps import SCRATCH_RETENTION, get_next_recovery, hold_deep_job, wait_for_status
 from support.local_cluster import wait_until
 from support.pause_points import JobPause
 
@@ -32,7 +32,8 @@ def assert_recovers(cluster, status_before_fault, expected_result):
     status = cluster.run_json("wait", "deep")
     assert {field: status[field] for field in RESULT_FIELDS} == expected_result
     assert status["attempt"] == 1
-    assert status["recoveries"][0]["resumed_from_round"] >= status_before_fault["committed_round"]
+    recovery = get_next_recovery(status, status_before_fault)
+    assert recovery["resumed_from_round"] >= status_before_fault["committed_round"]
     return status
 
 
@@ -193,12 +194,12 @@ def test_cluster_status_reports_a_loss_beyond_the_tolerance(start_cluster, deep_
 
 def test_urgent_job_interrupts_another_which_resumes(start_cluster, deep_input, expected_result, small_input):
     cluster = start_cluster(3)
-    with hold_deep_job(cluster, deep_input, expected_result) as status:
+    with hold_deep_job(cluster, deep_input, expected_result) as held_status:
         last_options = ("--priority", -1, "--workers", 3)
         assert cluster.run_json("submit", "last", small_input, *last_options)["queue_position"] == 1
         urgent_status = cluster.run_json("submit", "urgent", small_input, "--priority", 1, "--wait")
-    status = assert_recovers(cluster, status, expected_result)
-    assert "interrupted by job urgent" in status["recoveries"][0]["cause"]
+    status = assert_recovers(cluster, held_status, expected_result)
+    assert "interrupted by job urgent" in get_next_recovery(status, held_status)["cause"]
     last_status = cluster.run_json("wait", "last")
     assert urgent_status["finished_at"] < status["finished_at"] < last_status["finished_at"]
 

@@ -10,7 +10,7 @@ import pytest
 from support.cluster_steps import replace_directory, request_recovery
 from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from support.etcd_faults import destroy_etcd
-from support.job_steps import assert_downloads, complete_job, list_jobs
+from support.job_steps import assert_downloads, complete_job, get_next_recovery, list_jobs
 from support.local_cluster import BINARY, run_program, wait_until
 from support.machine_cluster import MachineCluster
 from support.pause_points import JobPause
@@ -26,9 +26,9 @@ def test_jobs_of_every_state_survive_the_loss_of_all_databases(tmp_path, small_i
         cluster.run("delete", "deleted")
         cluster.run("upload", "uploading", small_input)
         cluster.run("submit", "running", small_input, "--workers", 3)
-        committed_round = pause.wait_until_reached(cluster)["committed_round"]
-        for name in ("queued", "cancelled"):
-            cluster.run("submit", name, small_input)
+        paused = pause.wait_until_reached(cluster)
+        for name in ("queued", "cancelled"):  # With fewer workers, they would start on a node that is late.
+            cluster.run("submit", name, small_input, "--workers", 3)
         cluster.run("cancel", "cancelled")
         expected_jobs = list_jobs(cluster)
 
@@ -38,7 +38,8 @@ def test_jobs_of_every_state_survive_the_loss_of_all_databases(tmp_path, small_i
         assert list_jobs(cluster) == expected_jobs
         pause.release_job()
         status = cluster.run_json("wait", "running")
-        assert status["attempt"] == 1 and status["recoveries"][0]["resumed_from_round"] >= committed_round
+        assert status["attempt"] == 1
+        assert get_next_recovery(status, paused)["resumed_from_round"] >= paused["committed_round"]
         cluster.run("submit", "uploading", *cluster.make_digest_option(small_input), "--wait")
         cluster.run("wait", "queued")
         cluster.start_all()
@@ -203,7 +204,7 @@ def test_job_resumes_after_the_machines_of_all_voters_are_destroyed(tmp_path, sm
         cluster.start_all()
         _, digest = complete_job(cluster, "complete", small_input)
         cluster.run("submit", "job", small_input, "--workers", 4)
-        committed_round = pause.wait_until_reached(cluster)["committed_round"]
+        paused = pause.wait_until_reached(cluster)
         cluster.start_all()
         voters = [node["id"] for node in cluster.get_status()["nodes"] if node["voter"]]
         cluster.stop_processes(voters)
@@ -212,7 +213,8 @@ def test_job_resumes_after_the_machines_of_all_voters_are_destroyed(tmp_path, sm
         wait_until(cluster.count_rebuilds)
         pause.release_job()
         status = cluster.run_json("wait", "job")
-        assert status["attempt"] == 1 and status["recoveries"][0]["resumed_from_round"] >= committed_round
+        assert status["attempt"] == 1
+        assert get_next_recovery(status, paused)["resumed_from_round"] >= paused["committed_round"]
         for name in ("complete", "job"):
             assert_downloads(cluster, name, digest)
         assert all(process.poll() is None for process in cluster.processes.values())

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from support.etcd_faults import PARTS, damage_all_databases, make_range
-from support.job_steps import assert_downloads, complete_job
+from support.job_steps import assert_downloads, complete_job, get_next_recovery
 from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster
 from support.pause_points import JobPause
@@ -86,7 +86,7 @@ def test_lost_job_resumes_from_the_round_that_a_client_has_seen(cluster, small_i
         assert cluster.run_json("status", "job")["committed_round"] >= paused["committed_round"] > 0
     status = cluster.run_json("wait", "job")
     assert status["job_id"] == paused["job_id"]
-    assert status["recoveries"][0]["resumed_from_round"] >= paused["committed_round"]
+    assert get_next_recovery(status, paused)["resumed_from_round"] >= paused["committed_round"]
     assert_downloads(cluster, "job", status["digest"])
 
 

@@ -32,6 +32,12 @@ def wait_for_status(cluster, name, condition):
     return wait_until(lambda: condition(status := cluster.run_json("status", name)) and status)
 
 
+def get_next_recovery(status, earlier_status):
+    """Returns the first recovery in `status` that `earlier_status` lacks. A job can recover before the fault
+    of a test, as when it grows."""
+    return status["recoveries"][len(earlier_status["recoveries"])]
+
+
 @contextmanager
 def hold_deep_job(cluster, deep_input, expected_result):
     """Yields the status of a job that has committed half of its rounds, and is held there."""
