@@ -164,6 +164,9 @@ def test_fork_is_rebuilt_if_the_later_voters_are_no_quorum(tmp_path, small_input
         cluster.start_all()
         cluster.grow_to(5)
         cluster.run("create", "later")
+        # The command awaits only a majority, which may be the three nodes that are rolled back.
+        record_files = [cluster.get_machine(node_id) / "data/records/log" for node_id in (3, 4)]
+        wait_until(lambda: all(b"later" in path.read_bytes() for path in record_files))
         cluster.stop_processes(range(5))
         for node_id in range(3):
             replace_directory(tmp_path / f"image-{node_id}", cluster.get_machine(node_id))

@@ -53,8 +53,9 @@ def test_rolled_back_etcd_takes_back_no_committed_round(tmp_path, small_input, r
         save_databases(cluster)
         pause.move_to(min_round=4, is_save=True)
         committed_round = pause.wait_until_reached(cluster)["committed_round"]
-        logs = [cluster.read_log(node_id) for node_id in range(3)]
         pause.move_to()
+        cluster.stop_processes(range(3))  # Until then, the job may be scheduled again in order to grow.
+        logs = [cluster.read_log(node_id) for node_id in range(3)]
         restore_databases(cluster)
         assert not any("event=job_scheduled" in cluster.read_log(node_id).removeprefix(log)
                        for node_id, log in enumerate(logs))
