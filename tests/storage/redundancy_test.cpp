@@ -40,8 +40,10 @@ TEST_F(RedundancyTest, SecondMinorityIsSurvivedOnceTheFirstIsReplaced) {
   start_cluster(7, 3);
   for (const NodeId node : {4, 5, 6}) cluster->fail_node(node);
   ASSERT_TRUE(wait_until([&] { return cluster->load_roster().suspended_nodes.size() == 3; }));
+  const std::string expected_obstacle = "fragments are assigned to nodes that are down";
+  ASSERT_TRUE(wait_until([&] { return get_status(0).redundancy_obstacle == expected_obstacle; }));
   std::this_thread::sleep_for(options.repair_interval);
-  EXPECT_EQ(get_status(0).redundancy_obstacle, "fragments are assigned to nodes that are down");
+  EXPECT_EQ(get_status(0).redundancy_obstacle, expected_obstacle);
   for (const NodeId node : {4, 5, 6}) {
     cluster->add_node();
     cluster->retire_node(node);

@@ -109,8 +109,8 @@ def test_page_tells_a_replaced_token_from_a_silent_node(start_cluster, tmp_path)
     with open_page(cluster, "/", tmp_path) as page:
         config_file, token = cluster.directory / "node-0/node.toml", cluster.load_config()["token"]
         config_file.write_text(config_file.read_text().replace(token, token[::-1]))
-        wait_until(lambda: "out of date" in page.get_text())
-        assert "its token is no longer valid" in page.get_text()
+        # A slow refresh first shows the banner of a silent node.
+        wait_until(lambda: "out of date: its token is no longer valid" in page.get_text())
 
 
 def test_refused_submit_shows_its_reason_below_newer_jobs(cluster, job_name, small_input):
