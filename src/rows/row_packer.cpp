@@ -3,7 +3,7 @@
 // each band the last row that changed it to the same targets. The one with the most equal fingerprints wins.
 // A collision costs compression only, because the patches come from the targets themselves.
 //
-// The lookups of a row do not depend on each other, so three stages that work on different rows hide their
+// The lookups of a row do not depend on each other, so four stages that work on different rows hide their
 // cache misses. journal/row-pipeline.md compares this with a greedy search.
 #include <hwy/aligned_allocator.h>
 
@@ -24,10 +24,12 @@ namespace {
 constexpr std::uint32_t kBandCount = 16;
 constexpr unsigned kMaxBandSlotBits = 17;
 constexpr unsigned kTargetSlotBits = 12;
-/// The rows by which the second and the third stage follow the first, and by which a prefetch precedes it.
-constexpr std::uint32_t kChoiceLag = 2;
-constexpr std::uint32_t kPatchLag = 6;
+/// The rows by which the later stages follow the first, and by which a prefetch precedes it.
+constexpr std::uint32_t kLookupLag = 1;
+constexpr std::uint32_t kChoiceLag = kLookupLag + 2;
+constexpr std::uint32_t kPatchLag = kChoiceLag + 4;
 constexpr std::uint32_t kPrefetchDistance = 8;
+constexpr std::uint32_t kPrefetchGroupSize = 32;
 /// After this many consecutive literal rows, only one row in this many is examined.
 constexpr std::uint32_t kLiteralRunLength = 16;
 constexpr std::array<std::uint32_t, kSymbolsPerMask / kBandCount> kMultipliers = {0x9E3779B1, 0x85EBCA6B,
@@ -106,16 +108,18 @@ class RowPacker {
   void pack_all_rows() {
     const std::uint32_t row_count = narrow_cast(packed_.get_row_count());
     for (std::uint32_t row = 0; row < row_count + kPatchLag; ++row) {
+      if (indexes_ != nullptr && row % kPrefetchGroupSize == 0) prefetch_rows(row + kPrefetchGroupSize);
       if (row + kPrefetchDistance < row_count)
         prefetch_targets(get_row(row + kPrefetchDistance), get_symbol_count());
-      if (row < row_count) list_candidates(row);
+      if (row < row_count) hash_row(row);
+      if (row - kLookupLag < row_count) list_candidates(row - kLookupLag);
       if (row - kChoiceLag < row_count) choose_reference(row - kChoiceLag);
       if (row >= kPatchLag) add_row(row - kPatchLag);
     }
   }
 
  private:
-  /// What the first stage leaves for the others.
+  /// What the first two stages leave for the others.
   struct Search {
     std::array<std::uint32_t, kBandCount> slots;  ///< In `band_rows_`.
     std::array<std::uint32_t, kBandCount> candidates;
@@ -136,6 +140,13 @@ class RowPacker {
   }
   Fingerprints* get_fingerprints(std::size_t row) const { return &fingerprints_[row * get_mask_count()]; }
   Search& get_search(std::uint32_t row) { return searches_[row % searches_.size()]; }
+
+  /// For scattered rows: their page walks overlap only if their first accesses follow each other closely.
+  HWY_INLINE void prefetch_rows(std::uint32_t first_row) const {
+    const std::size_t end = std::min<std::size_t>(first_row + kPrefetchGroupSize, packed_.get_row_count());
+    for (std::size_t row = first_row; row < end; ++row)
+      __builtin_prefetch(get_row(row), /*rw=*/0, /*locality=*/1);
+  }
 
   /// Calls `visit(first_symbol, count)` for the symbols of each mask.
   template <typename Visit>
@@ -159,7 +170,7 @@ class RowPacker {
     return storage.data();
   }
 
-  HWY_INLINE void list_candidates(std::uint32_t row) {
+  HWY_INLINE void hash_row(std::uint32_t row) {
     std::array<std::uint32_t, kBandCount> hashes;
     for (std::uint32_t band = 0; band < kBandCount; ++band) hashes[band] = band * kMultipliers[1];
     visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
@@ -168,14 +179,22 @@ class RowPacker {
                    get_fingerprints(row)[first / kSymbolsPerMask], hashes);
     });
     Search& search = get_search(row);
-    search.is_skipped = literal_run_ >= kLiteralRunLength && row % kLiteralRunLength != 0;
-    if (search.is_skipped) return;
     for (std::uint32_t band = 0; band < kBandCount; band += simd::Lanes(kBandTag)) {
       simd::StoreU(
           simd::ShiftRightSame(simd::LoadU(kBandTag, &hashes[band]), static_cast<int>(32 - slot_bits_)),
           kBandTag, &search.slots[band]);
     }
     asm volatile("" : "+m"(search.slots));  // Loads are faster than extracting the lanes.
+    if (literal_run_ >= kLiteralRunLength) return;
+    const std::uint16_t* band_rows = band_rows_.data();
+    for (std::uint32_t band = 0; band < get_band_count(); ++band)
+      __builtin_prefetch(&band_rows[search.slots[band]]);
+  }
+
+  HWY_INLINE void list_candidates(std::uint32_t row) {
+    Search& search = get_search(row);
+    search.is_skipped = literal_run_ >= kLiteralRunLength && row % kLiteralRunLength != 0;
+    if (search.is_skipped) return;
     const std::uint16_t* band_rows = band_rows_.data();
     for (std::uint32_t band = 0; band < get_band_count(); ++band)
       __builtin_prefetch(get_fingerprints(search.candidates[band] = band_rows[search.slots[band]]));
