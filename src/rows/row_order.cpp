@@ -21,6 +21,7 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::HWY_NAMESPACE {
 constexpr unsigned kStateBits = std::numeric_limits<StateId>::digits;
 /// The rows of so small a group are mostly in the cache from the enclosing one.
 constexpr std::size_t kMaxCachedRowCount = 4;
+constexpr std::size_t kTargetsPerLine = 64 / sizeof(StateId);
 
 /// Returns the least of the `positions` of the symbols on which the rows differ, or their count if there is
 /// none. The compiler vectorizes it.
@@ -54,14 +55,24 @@ HWY_INLINE bool is_row_less(const RowOrder& order, const RowSet& left, std::size
 /// Gives each entry of `group` the code of its row. Its low `index_bits` are an offset into `indexes`.
 HWY_FLATTEN void compute_codes(const RowOrder& order, const RowSet& set, const std::uint32_t* indexes,
                                const StateId* pivot, unsigned index_bits, std::span<DoubleId> group) {
-  constexpr std::size_t kPrefetchDistance = 16;
+  constexpr std::size_t kBatchSize = 32;
   const std::span<const std::uint32_t> symbols = order.get_symbols();
   const DoubleId index_mask = (DoubleId{1} << index_bits) - 1;
   const auto get_row = [=](DoubleId entry) { return indexes[static_cast<std::size_t>(entry & index_mask)]; };
-  const bool needs_prefetch = group.size() > kMaxCachedRowCount;
+  // The first loop overlaps the page walks of a batch, and the second its other cache misses.
+  const auto prefetch_batch = [&](std::size_t first) __attribute__((always_inline)) {
+    const std::size_t end = std::min(first + kBatchSize, group.size());
+    for (std::size_t index = first; index < end; ++index)
+      __builtin_prefetch(set.rows.get_row(get_row(group[index])).data(), /*rw=*/0, /*locality=*/1);
+    for (std::size_t index = first; index < end; ++index) {
+      const std::span<const StateId> targets = set.rows.get_row(get_row(group[index]));
+      for (std::size_t symbol = kTargetsPerLine; symbol <= kSymbolsPerMask; symbol += kTargetsPerLine)
+        __builtin_prefetch(&targets[std::min(symbol, targets.size() - 1)], /*rw=*/0, /*locality=*/1);
+    }
+  };
+  if (group.size() > kMaxCachedRowCount) prefetch_batch(0);
   for (std::size_t index = 0; index < group.size(); ++index) {
-    if (needs_prefetch)
-      set.rows.prefetch_row(get_row(group[std::min(index + kPrefetchDistance, group.size() - 1)]));
+    if (index % kBatchSize == 0) prefetch_batch(index + kBatchSize);
     const std::uint32_t row = get_row(group[index]);
     const StateId* targets = set.rows.get_row(row).data();
     const std::uint32_t position = find_first_difference(order, targets, pivot);
