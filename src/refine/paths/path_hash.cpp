@@ -33,51 +33,63 @@ Bitmap find_active_states(std::span<const std::uint8_t> flags) {
   return is_active;
 }
 
-}  // namespace
-
-/// Calls `visit(index, target)` for each state without kIsAlone.
-void PathHash::for_each_active_target(std::size_t lane, auto visit) const {
-  for (const Chunk& chunk : shard_.chunks) {
-    if (!has_active_state(chunk)) continue;
-    const std::size_t first = chunk.first_index;
-    is_active_.for_each_set_bit(first, first + chunk.state_count,
-                                [=, targets = find_targets(chunk, lane).data()](std::size_t index) {
-                                  visit(LocalIndex(index), targets[index - first]);
-                                });
+/// Moves the last `member_count` of `values` to the indexes of the set bits of `is_member`, in ascending
+/// order, and sets the other elements to 0.
+void spread_to_members(const Bitmap& is_member, std::size_t member_count, std::span<std::uint64_t> values) {
+  const std::uint64_t* next_value = values.last(member_count).data();
+  for (std::size_t first = 0; first < values.size(); first += Bitmap::kWordBits) {
+    std::array<std::uint64_t, Bitmap::kWordBits> group{};
+    for_each_bit(is_member.get_word(first / Bitmap::kWordBits), 0,
+                 [&](std::size_t offset) { group[offset] = *next_value++; });
+    std::copy_n(group.data(), std::min(group.size(), values.size() - first), &values[first]);
   }
 }
 
-bool PathHash::has_active_state(const Chunk& chunk) const {
-  const std::uint8_t* flags = &states_.flags[chunk.first_index];
-  return !are_zeros(0, chunk.state_count, [=](std::size_t row) { return ~flags[row] & kIsAlone; });
-}
+}  // namespace
 
-/// Requires a chunk with a state without kIsAlone.
+/// Returns the targets of the active states of `chunk`. They are valid until the next call.
 std::span<const Slot> PathHash::find_targets(const Chunk& chunk, std::size_t lane) const {
-  const Buffer<Slot>& targets = cached_targets_[lanes_[lane].symbol];
-  if (targets.empty()) return graph_.find_targets(chunk, lanes_[lane].symbol);
-  return std::span(targets).subspan(chunk.first_index, chunk.state_count);
+  const std::size_t first = chunk.first_index;
+  const std::size_t count = count_active_before(first + chunk.state_count) - count_active_before(first);
+  if (count == 0) return {};
+  const Buffer<Slot>& cache = cached_targets_[lanes_[lane].symbol];
+  if (!cache.empty()) return std::span(cache).subspan(count_active_before(first), count);
+  const std::span<const Slot> targets = graph_.find_targets(chunk, lanes_[lane].symbol);
+  if (count == targets.size()) return targets;
+  chunk_targets_.resize(count);
+  Slot* end = chunk_targets_.data();
+  active_states_.get_bitmap().for_each_set_bit(first, first + chunk.state_count,
+                                               [&](std::size_t index) { *end++ = targets[index - first]; });
+  return chunk_targets_;
 }
 
 void PathHash::cache_targets() {
   constexpr std::uint64_t kAmpleBytesPerState = 48 + 12 * sizeof(StateId);
   // More would exceed the peak of the split, and so touch fresh pages.
   constexpr std::uint64_t kMaxCachedBytesPerState = 6 * sizeof(Slot);
-  std::uint64_t cached_bytes_per_state = 0;
+  const std::uint64_t symbol_bytes = sizeof(Slot) * active_states_.get_member_count();
+  struct NewCache {
+    std::size_t lane;
+    Buffer<Slot> targets;
+  };
+  std::vector<NewCache> caches;
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
-    if (cached_bytes_per_state == kMaxCachedBytesPerState ||
-        shard_.memory.get_spare_bytes(graph_.get_memory_bytes() +
-                                      (kAmpleBytesPerState + cached_bytes_per_state) *
-                                          shard_.local_state_count) == 0)
-      return;
-    if (!cached_targets_[lanes_[lane].symbol].empty()) continue;
-    Buffer<Slot> targets(shard_.local_state_count);
-    for (const Chunk& chunk : shard_.chunks) {
-      if (has_active_state(chunk)) std::ranges::copy(find_targets(chunk, lane), &targets[chunk.first_index]);
-    }
-    cached_targets_[lanes_[lane].symbol] = std::move(targets);
-    cached_bytes_per_state += sizeof(Slot);
+    const std::uint64_t cached_bytes = caches.size() * symbol_bytes;
+    if (cached_bytes + symbol_bytes > kMaxCachedBytesPerState * shard_.local_state_count ||
+        shard_.memory.get_spare_bytes(graph_.get_memory_bytes() + cached_bytes +
+                                      kAmpleBytesPerState * shard_.local_state_count) == 0)
+      break;
+    const auto has_symbol = [&](const NewCache& cache) {
+      return lanes_[cache.lane].symbol == lanes_[lane].symbol;
+    };
+    if (std::ranges::any_of(caches, has_symbol)) continue;
+    caches.emplace_back(NewCache{lane}).targets.reserve(active_states_.get_member_count());
   }
+  // In this order, the rows of a chunk come from main memory only once.
+  for (const Chunk& chunk : shard_.chunks) {
+    for (NewCache& cache : caches) cache.targets.append(find_targets(chunk, cache.lane));
+  }
+  for (NewCache& cache : caches) cached_targets_[lanes_[cache.lane].symbol] = std::move(cache.targets);
 }
 
 PathHash::PathHash(const Shard& shard, const SweepGraph& graph, SweepStates& states,
@@ -86,15 +98,18 @@ PathHash::PathHash(const Shard& shard, const SweepGraph& graph, SweepStates& sta
       graph_(graph),
       states_(states),
       lanes_(std::move(lanes)),
-      is_active_(find_active_states(std::span(states.flags).first(shard.local_state_count))),
+      active_states_(find_active_states(std::span(states.flags).first(shard.local_state_count)),
+                     shard.local_state_count),
       cached_targets_(shard.shape.symbol_count) {
   cache_targets();
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
     Bitmap is_target(graph.get_slot_count());
     // Most targets are marked already, and a store would delay the next load of its word.
-    for_each_active_target(lane, [&](LocalIndex, Slot target) {
-      if (!is_target.test_bit(target)) is_target.set_bit(target);
-    });
+    for (const Chunk& chunk : shard.chunks) {
+      for (const Slot target : find_targets(chunk, lane)) {
+        if (!is_target.test_bit(target)) is_target.set_bit(target);
+      }
+    }
     lane_requests_.push_back({count_requests(), RankedBitmap(std::move(is_target), graph.get_slot_count())});
   }
   if (lanes_.size() > 1 && has_too_many_nodes()) {
@@ -147,12 +162,14 @@ Buffer<HashLink> PathHash::make_links(TargetNodes& nodes) const {
   for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
     for (const Chunk& chunk : shard_.chunks) {
       std::span<const Slot> targets;
+      const std::size_t first_active = count_active_before(chunk.first_index);
       nodes.for_each_node(
           lane, chunk.first_index, chunk.first_index + chunk.state_count, [&](LocalIndex index) {
             const StateId addend = states_.child_indexes[index];
             if (states_.is_alone(index)) return links.push_back(HashLink::make_final(addend));
             if (targets.empty()) targets = find_targets(chunk, lane);
-            const std::size_t request = lane_requests_[lane].get_request(targets[index - chunk.first_index]);
+            const std::size_t request =
+                lane_requests_[lane].get_request(targets[count_active_before(index) - first_active]);
             links.push_back(HashLink::make_step(addend, requested_nodes[request]));
           });
     }
@@ -218,7 +235,10 @@ Buffer<std::uint64_t> PathHash::compute_terms(const PathLimits& limits, ValueVis
 
 /// `values` has the value of each request.
 Buffer<std::uint64_t> PathHash::sum_lanes(Buffer<std::uint64_t> values) const {
-  Buffer<std::uint64_t> terms(shard_.local_state_count, 0);
+  Buffer<std::uint64_t> terms(shard_.local_state_count);
+  // The last elements first collect the terms of the active states.
+  const std::span active_terms = std::span(terms).last(active_states_.get_member_count());
+  std::ranges::fill(active_terms, 0);
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
     const LaneRequests& requests = lane_requests_[lane];
     const std::span lane_values =
@@ -233,10 +253,15 @@ Buffer<std::uint64_t> PathHash::sum_lanes(Buffer<std::uint64_t> values) const {
     requests.slots.for_each_member([&](std::size_t slot) {
       if (*value++ != 0) has_value.set_bit(slot);
     });
-    for_each_active_target(lane, [&](LocalIndex index, Slot target) {
-      if (has_value.test_bit(target)) terms[index] += values[requests.get_request(target)];
-    });
+    std::uint64_t* term = active_terms.data();
+    for (const Chunk& chunk : shard_.chunks) {
+      for (const Slot target : find_targets(chunk, lane)) {
+        if (has_value.test_bit(target)) *term += values[requests.get_request(target)];
+        ++term;
+      }
+    }
   }
+  spread_to_members(active_states_.get_bitmap(), active_terms.size(), terms);
   return terms;
 }
 

@@ -40,9 +40,8 @@ class PathHash {
   };
 
   void cache_targets();
+  std::size_t count_active_before(std::size_t index) const { return active_states_.get_rank(index); }
   std::span<const Slot> find_targets(const Chunk& chunk, std::size_t lane) const;
-  void for_each_active_target(std::size_t lane, auto visit) const;
-  bool has_active_state(const Chunk& chunk) const;
   std::size_t count_requests() const;
   bool has_too_many_nodes() const;
   TargetRequests request_targets() const;
@@ -55,11 +54,12 @@ class PathHash {
   const SweepGraph& graph_;
   SweepStates& states_;
   std::vector<PathLane> lanes_;
-  Bitmap is_active_;  ///< The states without kIsAlone.
+  RankedBitmap active_states_;  ///< The states without kIsAlone.
   std::vector<LaneRequests> lane_requests_;
-  /// By symbol: the targets, which three passes read. Empty for a symbol without a lane, or if memory is
-  /// short.
+  /// By symbol: the targets of the active states, which three passes read. Empty for a symbol without a lane,
+  /// or if memory is short.
   std::vector<Buffer<Slot>> cached_targets_;
+  mutable Buffer<Slot> chunk_targets_;  ///< The last result of find_targets for a symbol without a cache.
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

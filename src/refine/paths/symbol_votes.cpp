@@ -6,6 +6,8 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 constexpr std::uint32_t kMaskBits = 64;
+/// In a narrow round, most groups of this many rows have no voter.
+constexpr std::size_t kVoterGroupSize = 64;
 
 /// Adds up the weights of equal masks first, because a vote costs a step for each symbol.
 class VoteCache {
@@ -80,12 +82,17 @@ SymbolVotes count_votes(const Shard& shard, const SweepGraph& graph, const Sweep
     VoteCache cache(first_symbol, ranking, votes);
     for (const Chunk& chunk : shard.chunks) {
       const std::span children(&child_indexes[chunk.first_index], chunk.state_count);
-      if (are_zeros(0, children.size(), [&](std::size_t row) { return children[row]; })) continue;
+      const auto get_child_index = [&](std::size_t row) { return children[row]; };
+      if (are_zeros(0, children.size(), get_child_index)) continue;
       const std::span<const SymbolMask> masks = graph.mask_symbols(
           chunk, first_symbol, [flags = was_renumbered.data()](Slot slot) { return flags[slot] != 0; });
-      for (std::size_t row = 0; row < children.size(); ++row) {
-        if (children[row] != 0)
-          cache.add_voter(masks[row], std::uint64_t{1} << weight_exponents[chunk.first_index + row]);
+      for (std::size_t first = 0; first < children.size(); first += kVoterGroupSize) {
+        const std::size_t end = std::min(first + kVoterGroupSize, children.size());
+        if (are_zeros(first, end, get_child_index)) continue;
+        for (std::size_t row = first; row < end; ++row) {
+          if (children[row] != 0)
+            cache.add_voter(masks[row], std::uint64_t{1} << weight_exponents[chunk.first_index + row]);
+        }
       }
     }
     cache.flush_entries();
