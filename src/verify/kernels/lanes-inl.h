@@ -35,7 +35,9 @@ HWY_INLINE SymbolMask select_lanes(std::size_t count, TestLanes test_lanes) {
     if (lane >= count) break;
     std::array<std::uint8_t, sizeof(SymbolMask)> bytes{};
     simd::StoreMaskBits(kWordTag, test_lanes(lane), bytes.data());
-    mask |= SymbolMask(simd::MaxLanes(kWordTag) > 8 ? bytes[0] | bytes[1] << 8 : bytes[0]) << lane;
+    hwy::UnsignedFromSize<(simd::MaxLanes(kWordTag) + 7) / 8> bits = 0;
+    std::memcpy(&bits, bytes.data(), sizeof bits);
+    mask |= SymbolMask{bits} << lane;
   }
   return count == 0 ? 0 : mask & ~SymbolMask{0} >> (kSymbolsPerMask - count);
 }
