@@ -69,8 +69,11 @@ std::vector<Summary> fetch_links(const NodeLayout& layout, std::span<const Link>
   for (Rank rank = 0; rank < replies.size(); ++rank)
     gather_values(links, std::exchange(requests.messages[rank], {}), std::identity{}, replies[rank]);
   const Buffer<Link> results = plan.merge_replies(exchange_records(communicator, replies).messages);
-  for (std::size_t offset = 0; offset < nodes.size(); ++offset)
-    visit(offset, results[plan.get_request_indexes()[offset]]);
+  const std::span<const std::uint32_t> requests_by_node = plan.get_request_indexes();
+  for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
+    prefetch_to_l2(&results[requests_by_node[std::min(offset + kPrefetchDistance, nodes.size() - 1)]]);
+    visit(offset, results[requests_by_node[offset]]);
+  }
   return std::move(requests.summaries);
 }
 
