@@ -1,6 +1,7 @@
 // Implements pack_rows. A row has a one-byte hash of each target, its *fingerprint*, and 16 *bands*: band i
 // has the symbols i, 16 + i, and so on. The candidates for its reference are the two previous rows, and for
 // each band the last row that changed it to the same targets. The one with the most equal fingerprints wins.
+// If it differs on most symbols, single targets supply further candidates.
 // A collision costs compression only, because the patches come from the targets themselves.
 //
 // The lookups of a row do not depend on each other, so four stages that work on different rows hide their
@@ -24,6 +25,9 @@ namespace {
 constexpr std::uint32_t kBandCount = 16;
 constexpr unsigned kMaxBandSlotBits = 17;
 constexpr unsigned kTargetSlotBits = 12;
+constexpr std::uint32_t kTargetProbeCount = 4;
+/// From the target of a run in one row to that in the next, if the rows are in the order of a search.
+constexpr StateId kMaxRunTargetStep = 4;
 /// The rows by which the later stages follow the first, and by which a prefetch precedes it.
 constexpr std::uint32_t kLookupLag = 1;
 constexpr std::uint32_t kChoiceLag = kLookupLag + 2;
@@ -200,6 +204,26 @@ class RowPacker {
       __builtin_prefetch(get_fingerprints(search.candidates[band] = band_rows[search.slots[band]]));
   }
 
+  /// A new target on most symbols changes every band. If `row` has runs of equal targets on most symbols,
+  /// calls `visit(candidate)` with the last such rows that had some of its other targets.
+  template <typename Visit>
+  HWY_INLINE void visit_target_candidates(std::uint32_t row, Visit visit) {
+    const StateId* targets = get_row(row);
+    const std::uint32_t count = std::min(get_symbol_count(), kSymbolsPerMask);
+    const SymbolMask run_ends = find_differences(targets, targets + 1, count - 1);
+    SymbolMask isolated = run_ends & run_ends << 1;
+    const std::uint32_t isolated_count = std::popcount(isolated);
+    if (isolated_count < kTargetProbeCount || isolated_count > count / 2) return;
+    // Scattered rows get no probes, because renumbering_costs.h is fitted to their patches without them.
+    const unsigned run_symbol = std::countr_one(run_ends);
+    if (targets[run_symbol] - get_row(row - std::min(row, 1U))[run_symbol] > kMaxRunTargetStep) return;
+    for (std::uint32_t probe = 0; probe < kTargetProbeCount; ++probe, isolated &= isolated - 1) {
+      const std::uint32_t target = get_low_bits(targets[std::countr_zero(isolated)]);
+      const std::uint32_t candidate = std::exchange(band_rows_[hash_to_slot(target, slot_bits_)], row);
+      if (candidate != row) visit(candidate);
+    }
+  }
+
   HWY_INLINE void choose_reference(std::uint32_t row) {
     const Search& search = get_search(row);
     if (search.is_skipped) return;
@@ -214,6 +238,9 @@ class RowPacker {
     std::uint32_t cost = std::min(get_cost(row - std::min(row, 1U)), get_cost(row - std::min(row, 2U)));
     for (std::uint32_t band = 0; band < get_band_count(); ++band)
       cost = std::min(cost, get_cost(search.candidates[band]));
+    if (kWidth != RowWidth::kPartialBands && cost >> kMaxChunkBits > get_symbol_count() / 2)
+      visit_target_candidates(row,
+                              [&](std::uint32_t other) HWY_ATTR { cost = std::min(cost, get_cost(other)); });
     const std::uint32_t reference = row - cost % (1U << kMaxChunkBits);
     packed_.references[row] = reference;
     prefetch_targets(get_row(reference), get_symbol_count());
@@ -302,7 +329,7 @@ class RowPacker {
   unsigned slot_bits_;
   PackedRows& packed_;
   decltype(hwy::AllocateAligned<Fingerprints>(0)) fingerprints_;
-  Buffer<std::uint16_t> band_rows_;  ///< A direct-mapped cache, by the hash of a band.
+  Buffer<std::uint16_t> band_rows_;  ///< A direct-mapped cache, by the hash of a band or a target.
   std::array<std::uint16_t, 1 << kTargetSlotBits> target_rows_{};  ///< By the hash of a patch target.
   bool has_recent_set_ =
       false;  ///< The last patches had a symbol set, so the next ones probably have one too.

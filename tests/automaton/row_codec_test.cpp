@@ -54,6 +54,24 @@ TEST(RowCodecTest, PacksEveryRowWidthEquallyWithEveryInstructionSet) {
   }
 }
 
+TEST(RowCodecTest, FindsTheReferenceOfARowWithANewTargetOnMostSymbols) {
+  constexpr std::uint32_t kRowCount = 2000;
+  constexpr std::uint32_t kChainCount = 20;
+  for (const std::uint32_t symbol_count : {24U, 64U, 100U}) {
+    // Interleaved chains, each with its own targets on the first quarter of the symbols.
+    DenseRows rows{symbol_count, Buffer<Label>(kRowCount, 0)};
+    for (std::uint32_t row = 0; row < kRowCount; ++row) {
+      for (std::uint32_t symbol = 0; symbol < symbol_count; ++symbol) {
+        const StateId chain_target = kRowCount + kChainCount + row % kChainCount * symbol_count + symbol;
+        rows.targets.push_back(symbol < symbol_count / 4 ? chain_target : row + kChainCount);
+      }
+    }
+    const std::uint32_t mask_count = symbol_count > kSymbolsPerMask ? 2 : 1;
+    EXPECT_LT(make_packed_rows(rows).patch_targets.size(), (mask_count + 1) * kRowCount) << symbol_count;
+    expect_round_trip(rows);
+  }
+}
+
 TEST(RowCodecTest, FindsTheTargetsOfUncompressedRowsInPlace) {
   for (std::uint32_t symbol_count = 1; symbol_count <= 20; ++symbol_count) {
     const PackedRows packed = make_packed_rows(make_automaton(30 + symbol_count, symbol_count, 2).rows);
