@@ -111,6 +111,7 @@ in these entries are language models.
 - [Kernels](kernels.md): the engine's processor time.
 - [One machine](single-machine.md): `minimize` against Hopcroft's algorithm.
 - [Regressions on one machine](single-machine-regressions.md): `minimize` against 0.4.0.
+- [Packer fallback and prefetches](packer-fallback-and-prefetches.md): narrowing that gap.
 - [Cost of 0.4.0](cost-of-0.4.0.md): what its fixes cost a job without faults.
 
 ## Testing
