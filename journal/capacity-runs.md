@@ -39,8 +39,6 @@ Single runs of commit `82d22d38`'s program, on virtual machines of 2 cores, 8 Gi
   of trees, at twice the admitted memory. The job recovered with smaller batches, and we cancelled it after 5 minutes of reachability, for its cost.
 - **Wrong guess:** that memory would decide the machine count. Admission demanded 108 machines for the disks of the scattered job, and 52 for its memory.
 
-The cluster cost 75 core-hours.
-
 ## 4.4 billion states in a scattered numbering, and shard files
 
 Single runs of commit `e0df8852` on 80 such machines, with default settings.
@@ -68,5 +66,3 @@ Single runs of commit `e0df8852` on 80 such machines, with default settings.
   We did not try the same job with a renumbering, so whether the rule chose wrongly is open.
 - **The lost machine cost about 170 s,** from its destruction until round 3 was under way again. Most of that rebuilt the regions.
 - The shard uploaders spent 8.8 s in user mode and 9.7 s in the kernel, because their files exceed the page cache.
-
-The cluster cost 102 core-hours.
