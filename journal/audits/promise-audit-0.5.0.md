@@ -2,7 +2,7 @@
 
 A tester, which is a model and wrote none of the checked code, listed the promises, recorded clients under faults, and checked the record.
 **No answer was wrong, and nothing was lost within the stated limits.** It found two bugs of shard jobs, and fixed both. Nobody else has reviewed those fixes.
-The IDs below are those of the list of promises in `shared/PROMISES.md`.
+The IDs below are those of its list of promises, which is not part of this repository.
 
 ## Method
 
