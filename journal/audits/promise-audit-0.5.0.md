@@ -65,7 +65,7 @@ with their seeds. One passed `--expect-input-digest` to a client of 0.1.0, and w
 
 ## Promises that the documents have weakened
 
-Neither an issue nor the design of the control plane allows these. The documents now state each.
+Neither the release's plan nor the design of the control plane allows these. The documents now state each.
 
 | promise | was | is |
 | --- | --- | --- |
@@ -85,7 +85,7 @@ the time left follows the job's progress (K3). Eleven attempts (B6, C8) and the 
 The tester read the changes to fault tests that their authors reported, and found each as strict as before, or deleted with its mechanism.
 `test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade[late_after_reboot]` now also deletes the empty uploads, and so no longer covers that reboot without deletions.
 `test_long_polls_leave_sessions_for_other_clients` now lowers the priority of its waiting clients, which changes its timing but no assertion.
-The tester also read this session's changes of the control plane, and found no defect. One would have made 400 nodes wait for 399 after a power failure; it was limited to 31 members.
+The tester also read the last changes of the control plane, and found no defect. One would have made 400 nodes wait for 399 after a power failure; it was limited to 31 members.
 
 ## Not tested
 
