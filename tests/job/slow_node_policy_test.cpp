@@ -99,6 +99,34 @@ TEST(SlowNodePolicyTest, CostlyRecoveryWaitsForALongerDelay) {
   EXPECT_EQ(simulate_slowness(1000).exclusion_times.size(), 1);
 }
 
+/// Returns the seconds until the policy excludes node 0 and its `slow_count` - 1 neighbors, which wait for
+/// `slow_fraction` of their time. The other fractions are those of a job on 400 busy virtual machines.
+std::optional<double> find_exclusion_time(NodeId slow_count, std::optional<double> slow_fraction) {
+  EpochSample sample{.seconds = kStepSeconds, .waiting_fraction = 0.85};
+  for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+    const bool is_slow = node_id < slow_count;
+    sample.nodes[node_id] = is_slow ? Slowness::kCertain : Slowness::kNone;
+    if (!is_slow) sample.node_waiting_fractions[node_id] = node_id == slow_count ? 0.45 : 0.85;
+    if (is_slow && slow_fraction) sample.node_waiting_fractions[node_id] = *slow_fraction;
+  }
+  SlowNodePolicy policy(kPollSeconds, {});
+  for (int step = 0; step < 400; ++step) {
+    sample.commit_count = step / 40;
+    if (policy.select_slow_nodes(sample).size() == slow_count) return step * kStepSeconds;
+  }
+  return std::nullopt;
+}
+
+TEST(SlowNodePolicyTest, NodeIsKeptIfAnotherWouldDelayTheJobAlmostAsMuch) {
+  EXPECT_EQ(find_exclusion_time(1, 0.42), std::nullopt);
+  EXPECT_THAT(find_exclusion_time(1, 0.05), testing::Optional(testing::Lt(6)));
+  EXPECT_THAT(find_exclusion_time(12, 0.05), testing::Optional(testing::Lt(6)));
+}
+
+TEST(SlowNodePolicyTest, NodeWithASlowLinkIsChargedAllWaits) {
+  EXPECT_THAT(find_exclusion_time(1, std::nullopt), testing::Optional(testing::Lt(6)));
+}
+
 /// As when nodes share cores: each exclusion makes another node the slow one, and so gains nothing.
 TEST(SlowNodePolicyTest, FutileExclusionsBecomeRare) {
   for (const double work_seconds : {20.0, 200.0, 2000.0}) {

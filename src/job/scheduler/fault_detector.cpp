@@ -205,10 +205,14 @@ void FaultDetector::measure_delays(double elapsed_seconds) {
   std::map<NodeId, double> waiting_fractions;
   for (const auto& [node_id, member] : members_) {
     if (!member.report.has_joined || member.report.is_paused) return;
-    // A stopped process cannot tell its pause from a wait.
-    waiting_fractions[node_id] = std::max(0.0, member.waiting_fraction - member.paused_fraction);
+    waiting_fractions[node_id] = get_running_wait_fraction(member);
   }
   delay_meter_.record_interval(elapsed_seconds, waiting_fractions);
+}
+
+// A stopped process cannot tell its pause from a wait.
+double FaultDetector::get_running_wait_fraction(const EpochMember& member) {
+  return std::max(0.0, member.waiting_fraction - member.paused_fraction);
 }
 
 std::optional<double> FaultDetector::get_processor_share(const EpochMember& member) {
@@ -420,6 +424,8 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
     Slowness& slowness = sample.nodes[node_id];
     if (has_busy_host || is_delayed || is_starved) slowness = Slowness::kLikely;
     if (is_throttled || shares_processor) slowness = Slowness::kCertain;
+    if (has_busy_host || shares_processor || !(is_delayed || is_starved))
+      sample.node_waiting_fractions[node_id] = get_running_wait_fraction(member);
     const bool delays_others = slowness != Slowness::kNone || contains_node(stragglers, node_id);
     member.delay_seconds =
         std::clamp(member.delay_seconds + (delays_others ? elapsed_seconds : -elapsed_seconds / 2), 0.0,

@@ -94,6 +94,7 @@ class FaultDetector {
     double delay_seconds = 0;
   };
 
+  static double get_running_wait_fraction(const EpochMember& member);
   /// Returns the part of the processor time that its ranks ask for and its process gets, or nothing if they
   /// are nearly idle.
   static std::optional<double> get_processor_share(const EpochMember& member);

@@ -27,6 +27,24 @@ double get_weight(Slowness slowness) {
   return slowness == Slowness::kCertain ? 1 : 0.5;
 }
 
+/// Of the nodes that do not look slow, the one that waits least would delay the job next.
+double find_least_waiting_fraction(const EpochSample& sample) {
+  double least_fraction = sample.waiting_fraction;
+  for (const auto& [node_id, fraction] : sample.node_waiting_fractions) {
+    if (sample.nodes.at(node_id) == Slowness::kNone) least_fraction = std::min(least_fraction, fraction);
+  }
+  return least_fraction;
+}
+
+/// Among many nodes, some other one is late in each exchange, so most of the median's waits would remain.
+double estimate_delay_fraction(const EpochSample& sample, NodeId node_id, double least_waiting_fraction) {
+  const auto own_fraction = sample.node_waiting_fractions.find(node_id);
+  if (sample.nodes.size() < kNodesPerOutlier || sample.nodes.at(node_id) == Slowness::kNone ||
+      own_fraction == sample.node_waiting_fractions.end())
+    return sample.waiting_fraction;
+  return std::max(0.0, least_waiting_fraction - own_fraction->second);
+}
+
 }  // namespace
 
 std::vector<NodeId> find_steal_outliers(const std::map<NodeId, WorkerReport>& probes) {
@@ -52,13 +70,15 @@ std::vector<NodeId> SlowNodePolicy::select_slow_nodes(const EpochSample& sample)
 
   const double slow_limit = std::max(kMinSlowSeconds, kMinSlowPollCount * poll_interval_seconds_);
   const double delay_limit = compute_delay_limit();
+  const double least_waiting_fraction = find_least_waiting_fraction(sample);
   bool is_due = false;
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, slowness] : sample.nodes) {
     Account& account = accounts_[node_id];
     const double seconds = get_weight(slowness) * sample.seconds;
     account.slow_seconds = std::clamp(account.slow_seconds + seconds, 0.0, 2 * slow_limit);
-    account.delay_seconds = std::max(0.0, account.delay_seconds + seconds * sample.waiting_fraction);
+    const double delay_fraction = estimate_delay_fraction(sample, node_id, least_waiting_fraction);
+    account.delay_seconds = std::max(0.0, account.delay_seconds + seconds * delay_fraction);
     if (slowness == Slowness::kNone) continue;
     is_due |= account.slow_seconds > slow_limit && account.delay_seconds >= delay_limit;
     // The nodes of one machine become slow together, and need only one recovery.

@@ -28,6 +28,8 @@ struct EpochSample {
   double waiting_fraction = 0;       ///< Of the time of the median node, in which it waits for others.
   std::uint64_t commit_count = 0;    ///< Of the epoch so far.
   std::map<NodeId, Slowness> nodes;  ///< The account of an omitted one stays as it is.
+  /// Of each node's own time. It omits a node with a slow link, which waits for its transfers as others do.
+  std::map<NodeId, double> node_waiting_fractions;
 };
 
 /// For one epoch.
@@ -48,7 +50,7 @@ class SlowNodePolicy {
   /// Both grow while the node looks slow, and shrink otherwise.
   struct Account {
     double slow_seconds = 0;
-    double delay_seconds = 0;  ///< In which the others waited meanwhile.
+    double delay_seconds = 0;  ///< That its exclusion would have saved meanwhile.
   };
 
   /// Doubles with each recent exclusion.
