@@ -117,8 +117,9 @@ std::optional<double> find_exclusion_time(NodeId slow_count, std::optional<doubl
   return std::nullopt;
 }
 
-TEST(SlowNodePolicyTest, NodeIsKeptIfAnotherWouldDelayTheJobAlmostAsMuch) {
-  EXPECT_EQ(find_exclusion_time(1, 0.42), std::nullopt);
+TEST(SlowNodePolicyTest, NodeIsKeptLongerIfAnotherWouldDelayTheJobAlmostAsMuch) {
+  EXPECT_THAT(find_exclusion_time(1, 0.42), testing::Optional(testing::Gt(12)));
+  EXPECT_THAT(find_exclusion_time(1, 0.85), testing::Optional(testing::Lt(16)));
   EXPECT_THAT(find_exclusion_time(1, 0.05), testing::Optional(testing::Lt(6)));
   EXPECT_THAT(find_exclusion_time(12, 0.05), testing::Optional(testing::Lt(6)));
 }

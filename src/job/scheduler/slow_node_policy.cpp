@@ -18,6 +18,9 @@ constexpr double kRecentRecoveryCount = 64;
 /// However cheap the recovery, a shorter slowness is no reason to expect more.
 constexpr double kMinSlowSeconds = 4;
 constexpr double kMinSlowPollCount = 2.5;
+/// A node's own waits include the processor time that it is denied within an exchange, which can hide its
+/// delay.
+constexpr double kMinChargedWaitFraction = 0.125;
 
 /// The shares in a job are about twice those during its upload.
 constexpr double kOutlierFactor = 1.2;
@@ -39,10 +42,10 @@ double find_least_waiting_fraction(const EpochSample& sample) {
 /// Among many nodes, some other one is late in each exchange, so most of the median's waits would remain.
 double estimate_delay_fraction(const EpochSample& sample, NodeId node_id, double least_waiting_fraction) {
   const auto own_fraction = sample.node_waiting_fractions.find(node_id);
-  if (sample.nodes.size() < kNodesPerOutlier || sample.nodes.at(node_id) == Slowness::kNone ||
-      own_fraction == sample.node_waiting_fractions.end())
+  if (sample.nodes.size() < kNodesPerOutlier || own_fraction == sample.node_waiting_fractions.end())
     return sample.waiting_fraction;
-  return std::max(0.0, least_waiting_fraction - own_fraction->second);
+  return std::max(kMinChargedWaitFraction * sample.waiting_fraction,
+                  least_waiting_fraction - own_fraction->second);
 }
 
 }  // namespace
