@@ -66,3 +66,31 @@ Single runs of commit `e0df8852` on 80 such machines, with default settings.
   We did not try the same job with a renumbering, so whether the rule chose wrongly is open.
 - **The lost machine cost about 170 s,** from its destruction until round 3 was under way again. Most of that rebuilt the regions.
 - The shard uploaders spent 8.8 s in user mode and 9.7 s in the kernel, because their files exceed the page cache.
+
+## 16 billion states, and 2 billion as shard files
+
+Single runs on 400 such machines, with default settings. [where-the-time-goes.md](where-the-time-goes.md) has the main job on the same machines.
+
+| | `product --reduction 1.7`, seed 32 | the same with `--shard-layout source`, seed 33 |
+| --- | ---: | ---: |
+| commit | `a240a3ce` | `ab103d90` |
+| states; symbols | 16 billion; 64 | 2 billion; 64 |
+| input | piped from the generator | 400 shard files of 6.4 GB on the machines' disks |
+| workers | 376 | 380 |
+| fault | one machine destroyed in round 5 | none |
+| **until a verified result, s** | **757** | **178** |
+| upload | 176 | 47 |
+| grouping; its check and the load | | 28; 23 |
+| load and reachability | 23 | 2 |
+| regions, and the recovery | 159 | 11 |
+| rounds | 263, for 22 | 48, for 22 |
+| output | 46 | 6 |
+| verification | 90 | 13 |
+| result | the known 9.4 billion states | the known 1.2 billion |
+| peak memory of a node, GB | 6.4 | 1.1 |
+| sent by a node, GB | 4.5 | 0.6, without the grouping |
+
+- The clock of the large job starts with the creation of the job, and includes the generation of the input. One machine that we watched had generated and uploaded its part after 60 s, and the last after 176.
+  Neither clock includes a download.
+- **The lost machine cost about 80 s,** from its destruction until round 5 was under way again: 3 to detect it, 35 for the rows and regions, and 40 to replay the log.
+- The shard files have the IDs of the generator's own numbering, and each has the transitions that leave its states. A scattered numbering, or records at their targets' machines, would take longer; neither ran at this size.

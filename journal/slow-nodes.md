@@ -42,6 +42,23 @@ From 4 s on, two busy loops shared one node's core. The two rules alternated, on
 
 So the slow node cost 8 to 17 s in place of 13 to 25, and one run of three missed the target. That includes finishing on three nodes in place of four. Killing the node in the rounds or in the verification cost 5.2 and 5.3 s, in single runs.
 
+## Among many busy machines
+On 400 virtual machines the rule fired in both runs of the main job, three times in all, and never paid. In the second run, the median node waited for 75 to 90% of the time, whichever node was the last.
+The three excluded nodes had been later than the second-last one by at most 0.9 s each. The two recoveries took 11 and 10 s until the first round, and then repeated the uncommitted work.
+
+| delay charged to a node that looks slow | in windows of 4 s of that run's traces, as a share of the time |
+| --- | --- |
+| the median node's waits | 0.75 to 0.9 |
+| the waits of the node that waits ninth least, less its own | 0.1 to 0.25 |
+| **the waits of the next node, less its own** | 0.01 to 0.14 |
+
+From 20 workers on, the rule takes the last form, with the least waiting node that does not look slow as the next one. A node with a slow link waits as long as the others, so it keeps the first form.
+A reviewer (a model) showed that a node whose processor is withheld within exchanges could then be charged nothing, and that a faster decay could keep a slow node for good. So the charge and the decay are at least an eighth of the median's waits,
+and waiting for an exclusion that would help loses at most 4 R there, in place of R / 2.
+
+The same input on the same machines then had no exclusion, and took 89 s in place of 136. Those are single runs, 19 minutes apart, and the recoveries explain only about half of the difference. Two more jobs had none either.
+No run on many machines had a node that was slowed on purpose; `slow_node_policy_test.cpp` simulates that.
+
 ## Left open
 - A node at half speed is kept, unless its host's steal shows before the job. So is one with a slower processor model.
 - A recovery reloads only the lost node's rows, but every node rebuilds its sweep graph and regions, which took 2 to 3 s of the figures above.

@@ -10,6 +10,48 @@
 4. **Do fewer bytes and less processor time shorten the tail, and what does a sharded numbering add?** Both depend on the hosts and routes of 400 machines. On the same
    machines: **do 400 nodes keep their leases when they rebuild etcd?** Only that many register at once.
 
+## The main job of 0.5.0
+
+A third set of 400 such machines, with commit `ab103d90`. Each job ran once, with default settings, on 380 workers, from fresh edge lists. `product` is that of the sections below with seed 31,
+and gave the known 1.2 billion states. `ids` comes from the second generator, and gave its known digest. [capacity-runs.md](capacity-runs.md) has the question of this cluster.
+
+| | `product` | second generator's `ids` | limit of `product` |
+| --- | ---: | ---: | ---: |
+| first uploaded byte to a verified result, s | **89** | **137** | about 10, counted below |
+| uploads finished by 50%, 90% and all machines, s | 4.3, 4.6, 8.5 | 5.3, 5.6, 12.7 | |
+| a core of the first 90% of the uploaders: busy, stolen, idle, s | 2.5, 0.4, 1.2 | 2.7, 0.4, 1.7 | |
+| rounds; collective operations | 22; 244 | 16; 269 | 150 operations |
+| processor time of a rank after the upload, s | 8.9 | 12.2 | 1.5 |
+| sent by a node after the upload, MB | 488 | 765 | 350 |
+
+`dfamin status` on the idle cluster, 100 times from one machine: 207 ms typical, 375 ms for the 99th, 536 ms at most.
+
+| arrival, s | operations | 50% | 90% | last | end | `ids`: operations | 50% | 90% | last | end |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| load | 13 | 0.6 | 1.0 | 2.1 | 2.8 | 13 | 0.6 | 1.0 | 2.1 | 2.5 |
+| reachability | 6 | 0.7 | 1.0 | 2.3 | 2.4 | 54 | 3.9 | 5.6 | 19.0 | 22.9 |
+| index | 39 | 2.3 | 3.8 | 12.3 | 15.3 | 10 | 1.3 | 2.0 | 6.2 | 7.1 |
+| rounds | 154 | 5.7 | 9.6 | 32.7 | 40.7 | 160 | 7.2 | 12.8 | 48.6 | 60.9 |
+| output | 8 | 1.5 | 2.1 | 4.4 | 4.3 | 8 | 2.5 | 3.5 | 7.6 | 7.9 |
+| verification | 24 | 7.6 | 8.3 | 11.3 | 12.7 | 24 | 12.0 | 13.4 | 18.3 | 20.7 |
+| total | 244 | 18.5 | 25.8 | 65.0 | 78.2 | 269 | 27.5 | 38.3 | 101.8 | 122.0 |
+
+| up to the 90%, s | computing | core | host | lookups | storage | other ranks | disk |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `product` | 8.7 | 4.1 | 1.5 | 0.3 | 3.5 | 7.8 | 0.1 |
+| `ids` | 11.9 | 5.9 | 2.9 | 0.7 | 5.7 | 11.3 | 0.1 |
+
+| the last node, s | slower processor | more work | more core | more host |
+| --- | ---: | ---: | ---: | ---: |
+| `product` | 6.2 | 8.3 | 22.0 | 11.3 |
+| `ids` | 10.2 | 9.4 | 36.0 | 23.5 |
+
+**What stands in the way is the tail: 39 of 78 s, and 64 of 122.** At the pace of the first 90% of the machines, the jobs would have taken about 45 and 66 s.
+The last node mostly waits for a core or its host. One machine was the last in over a third of the operations, but without it the next would have been only 8 and 14 s earlier in all.
+So exclusions cannot close the gap ([slow-nodes.md](slow-nodes.md#among-many-busy-machines)). Rounds in which idle ranks take over work could, as the output and the verification do. That is not built.
+
+The same `product` took **136 s** on these machines with commit `a240a3ce`, which excluded slow nodes twice. Both runs have the same `digest` and `numbering_digest`.
+
 ## The main job with the sweep split
 
 The input of the next section, on another 400 machines, with commit `5ef7fc99`. Each job ran once, with default settings, from fresh parts in the page cache, and gave the known 1.2 billion states.

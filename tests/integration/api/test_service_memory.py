@@ -1,6 +1,5 @@
 """Connections and request bodies stay within the services' share of a node's memory."""
 
-import os
 import resource
 import socket
 import struct
@@ -52,9 +51,6 @@ def test_long_polls_leave_sessions_for_other_clients(start_small_cluster, small_
                  for _ in range(100)]
         for process in waits:
             assert process.stderr.readline()
-        # They compete for sessions, not for cores: a node evicts a client whose handshake takes over 0.5 s.
-        for process in waits:
-            os.setpriority(os.PRIO_PROCESS, process.pid, 10)
         for _ in range(5):
             cluster.run("status", "job")
         cluster.run("submit", "job", *cluster.make_digest_option(small_input))
