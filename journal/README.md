@@ -108,6 +108,7 @@ in these entries are language models.
 - [Full-size runs](full-size-runs.md): 2 billion states in any numbering, and on 40 machines.
 - [Where the time goes](where-the-time-goes.md): 400 machines, by phase and by cause.
 - [Capacity runs](capacity-runs.md): few machines, and over 2^32 states.
+- [Targets on one machine](targets-on-one-machine.md): the runs behind the local figures of 0.5.0.
 - [Kernels](kernels.md): the engine's processor time.
 - [One machine](single-machine.md): `minimize` against Hopcroft's algorithm.
 - [Regressions on one machine](single-machine-regressions.md): `minimize` against 0.4.0.

@@ -11,7 +11,19 @@ nodes and uploads, not on the size of the input. So the smallest test is 400 nod
 
 ## Result
 
-docs/performance.md has the table.
+400 nodes of one thread ran on 100 such machines, four on each, with `ids --states 200000000 --seed 77` in 400 edge lists. Commit `4fb4837` and
+release 0.4.0 alternated, twice each. No node lost its lease during the uploads or the jobs, and all four digests were equal.
+
+| | 0.4.0 | `4fb4837` |
+| --- | --- | --- |
+| the longest of 400 simultaneous uploads, seconds | 21.6, 18.7 | 7.4, 12.3 |
+| `dfamin status` after the job, median of five, ms | 78, 153 | 200, 204 |
+| the job on 400 workers, seconds (recoveries) | 152 (8) | 194 (11) |
+| the job on 100 workers, seconds (recoveries) | 98 (0) | 134 (2) |
+| its rounds, which had no recovery, seconds | 54.1 | 54.7 |
+| `cluster recover` after all etcd databases were erased, seconds | | 43 |
+
+Each recovery excluded a node as slow, because the nodes shared their cores.
 
 - **Leases.** None was lost in either upload. But 0.4.0 lost none here either, so the run does not reproduce its failure, which had parts ten times as large.
   It shows the cause: 0.4.0's first upload ended after 15.7 and 13.6 s, the new one's after 2.8 and 4.6 s. In the first new run, 36 uploads started 10 s after the others.

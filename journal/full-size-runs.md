@@ -1,6 +1,6 @@
 # The full job on any input, and on 40 machines
 
-The first series ran commit `9c5423f`. [performance.md](../docs/performance.md) has [the second](#second-series), of `148bc98`.
+The first series ran commit `9c5423f`. [The second](#second-series) ran `148bc98`; [the last section](#tables-of-both-series) has its runs.
 
 | case | target | release 0.2.0 | first series |
 | --- | ---: | ---: | ---: |
@@ -79,3 +79,78 @@ These machines may also have been slower. Some lacked AVX-512, and on 16 of the 
 ### Ideas of the first series
 - Overlap in hash rounds has nothing to start on: almost no run has a local target ([hash-rounds.md](hash-rounds.md)).
 - Moving narrow rounds to 40 machines would send each about 2.5 GB of index, or 30 s by our estimate. We did not build it.
+
+## Tables of both series
+
+Single runs on machines of 2 cores and 8 GiB, before sweep rounds. \* marks commit `9c5423f`; the others ran `148bc98`. A and B are the two independent generators.
+
+### 2 billion states on 400 machines
+
+The input is 1.5 TB of edge lists.
+
+| input | seconds | rounds | bytes a state | peak, GB |
+| --- | ---: | ---: | ---: | ---: |
+| `ids --numbering sharded` | **226** | 638 | 499 | 2.1 |
+| IDS rules B | 120, 121, 111 | 445 | 262 | 1.3 |
+| the same, with two faults | 174 | 445 | | 1.8 |
+| IDS rules A | 92 | 135 | 224 | 1.3 |
+| `ids` | 90 | 73 | 274 | 2.1 |
+
+| fault | seconds to the next commit |
+| --- | ---: |
+| The coordinator and one more node are killed after round 99. | 5.6 |
+| A random 30% of the machines, with two of the nine initial voters, are cut off after round 172. | 22 |
+
+All machines together download their parts of the 505 GB result of `ids` in 8.7 s, and in 17.8 s if it is `sharded`. A single uploader
+sends one part of B in 2.4 to 3.2 s, so all 400 would take it 16 to 21 minutes.
+
+| seconds of a phase | `sharded` | B, first run | A | `ids` |
+| --- | ---: | ---: | ---: | ---: |
+| upload | 25 | 9 | 8 | 11 |
+| load, with any [renumbering](../docs/reference/numbering.md) | 29 | 3 | 3 | 3 |
+| reachability and index | 18 | 13 | 6 | 5 |
+| rounds | 116 | 83 | 61 | 48 |
+| output | 4 | 5 | 7 | 7 |
+| verification, with the return to the user's numbering | 34 | 8 | 7 | 16 |
+
+| after the upload | `sharded` | B | A | `ids` |
+| --- | ---: | ---: | ---: | ---: |
+| collective operations | 1,514 | 760 | 359 | 286 |
+| processor time of the mean thread, s | 23 | 12 | 11 | 13 |
+| the slowest thread of each operation, summed, s | 142 | 66 | 65 | 68 |
+| the part of that by which one machine exceeded the mean, s | 55 | 8 | 25 | 18 |
+| a node's bytes at 80 MB/s, s | 31 | 16 | 14 | 17 |
+
+Waiting limits these jobs. Each operation ends with the slowest of 400 machines, and some machine is nearly always delayed by its host. An
+almost empty exchange therefore takes about 100 ms, where idle machines need 19.
+
+### 2 billion states on 40 machines
+
+The input is 520 GB of tables, each deleted after its upload to leave the disk to [scratch files](../docs/reference/scratch-files.md).
+
+| input | seconds | bytes a state | peak, GB |
+| --- | ---: | ---: | ---: |
+| `ids` | **over 912** | | |
+| the same, on other machines | 580\* | 210 | 7.0 |
+| the same, one node killed in round 30 | 656\* | | 6.8 |
+| IDS rules B | 413\* | 164 | 6.9 |
+| IDS rules A | 406\* | 143 | 6.9 |
+
+The first run was stopped in the last sweep of its verification. A node had run out of memory in the jump, and the job had recovered with a lower
+[memory plan](../docs/reference/memory.md). The digests of the other runs equal those of the 400 machines.
+
+### Smaller jobs
+
+| input | states | machines | seconds | rounds |
+| --- | ---: | ---: | ---: | ---: |
+| `ids` | 500 million | 100 | 72\* | 73 |
+| `ids --numbering sharded` | 500 million | 100 | 122\* | 633 |
+| `ids --numbering hashed` | 500 million | 100 | 117\* | 633 |
+| IDS rules B | 300 million | 100 | 47, 46, 40 | 442 |
+| B's chains of 60,000 Moore rounds, as tables | 300 million | 100 | 55, 68, 76 | 61 |
+| B's sink, with 30% of all transitions, as tables | 300 million | 100 | 59, 71, 58 | 98 |
+| IDS rules B | 80 million | 16 | 44.3, 50.5, 42.8 | 422 |
+| the same, a busy loop on each core of one machine from round 65 | 80 million | 16 | 51.7, 49.1, 45.6 | 422 |
+| IDS rules B | 50 million | 4 of 8 cores | 31, 30\* | 308 |
+
+The largest node of the first three peaks at 1.8, 1.9 and 1.9 GB.
