@@ -16,7 +16,7 @@ Seconds of the job, and in parentheses of its upload. The cores waited 6, 20 and
 
 The results were not downloaded. The sizes were checked, and the first 16 bits of the digests in the three programs' statuses were compared.
 
-- **The sink is slower than in the first version.** Its upload takes three times as long as in either old program. We suspect the packer's search for reference rows, which finds none in such rows, but did not profile it.
+- **The sink is slower than in the first version.** Its upload takes three times as long as in either old program. We suspected the packer, but one part's upload to one node takes only 1.2 times the client's processor time of 0.4.0. The cause is unknown.
   The new program always ran first, right after the generator, but the other three inputs show no cost of that order.
 - The rounds of `ids` take 2.1 s of 7.6, and its verification 2.1. Free rounds would still not reach twice the speed of 0.4.0.
 - The two independent generators did not fit into the time.
