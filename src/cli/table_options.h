@@ -3,8 +3,6 @@
 
 #include "base/file_group.h"
 #include "cli/commands.h"
-#include "client/api_client.h"
-#include "client/job_tables.h"
 #include "interchange/input.h"
 #include "interchange/output_path.h"
 
@@ -24,6 +22,9 @@ void add_table_options(CLI::App& command, TablePaths& paths, const std::string& 
 /// Adds the input options for a .dfz output, and `--output-label-table` and `--output-byte-classes`.
 void add_table_conversion_options(CLI::App& command, TablePaths& tables, OutputPaths& paths);
 
+/// Reads the tables of `paths` for an input of `symbol_count` symbols. Shard files take no label table.
+RuleTables read_rule_tables(const TablePaths& paths, std::uint32_t symbol_count, bool has_shards);
+
 /// Returns the tables that are part of `input`, and those of `paths`.
 RuleTables read_input_tables(const Input& input, const TablePaths& paths);
 
@@ -38,11 +39,5 @@ void require_byte_classes(const std::string& output_path, const TextOptions& tex
 /// Requires that a label table of `tables` has each nonzero label of the states from `first_state` on.
 void require_known_labels(const TablePaths& paths, const RuleTables& tables, StateNumber first_state,
                           std::span<const Label> labels);
-
-/// For a submission without inputs: returns the hash of the names and tables that the job must have. The ID
-/// of a created job identifies those that the command omits. If such a job has none yet, it gets the byte
-/// classes.
-std::string submit_job_tables(ApiClient& client, const std::string& name, const SubmitOptions& submission,
-                              const TextOptions& text, const TablePaths& paths);
 
 }  // namespace dfamin
