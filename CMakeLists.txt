@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(dfamin VERSION 0.5.0 DESCRIPTION "Distributed minimizer of deterministic automata" LANGUAGES CXX)
+project(dfamin VERSION 0.6.0 DESCRIPTION "Distributed minimizer of deterministic automata" LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -1,8 +1,8 @@
 """Records the data of a cluster of DFAMIN_BINARY in upgrade/releases/VERSION.tar.xz, for test_upgrade.py.
 
 The cluster is killed while it has a complete, a running, a queued and a partly uploaded job. From release
-0.4.0 on, it also has the jobs of `create_further_jobs`. The archive holds no certificate or key, because
-those expire.
+0.4.0 on, it also has the jobs of `create_further_jobs`, and from 0.5.0 on those of `create_table_jobs`. The
+archive holds no certificate or key, because those expire.
 """
 
 import hashlib
@@ -16,6 +16,8 @@ from pathlib import Path
 from support.earlier_releases import RELEASE_DIRECTORY
 from support.local_cluster import LocalCluster, run_program, wait_until
 from support.pause_points import DIRECTORY_VARIABLE, JobPause
+from support.reference_shards import write_shards
+from support.sample_shards import make_random_records
 from support.small_automata import write_table, write_text
 
 NODE_COUNT = 3
@@ -30,6 +32,9 @@ SMALL_INPUT = ("random", "--states", 400, "--symbols", 4)
 SMALL_PART_COUNT = 4
 FURTHER_STATES = {"named": "complete", "members": "complete", "reused": "complete", "cancelled": "cancelled",
                   "uploading-members": "uploading", "interrupted": "uploading"}
+TABLE_JOB_STATES = {"shards": "complete", "tables": "complete", "queued-shards": "queued",
+                    "created": "uploading"}
+CREATED_JOB_ID = 7000
 
 
 def hash_download(cluster: LocalCluster, name: str) -> str:
@@ -71,20 +76,36 @@ def create_further_jobs(cluster: LocalCluster, directory: Path) -> None:
     interrupt_upload(cluster, directory / "interrupted.dfa.zst")
 
 
+def create_table_jobs(cluster: LocalCluster, directory: Path) -> None:
+    """Creates the jobs of TABLE_JOB_STATES but the queued one, with their inputs in `directory`."""
+    directory.mkdir()
+    generator = random.Random(1)
+    shards = write_shards(directory / "shards", make_random_records(generator, 300, 3, 1), 2, generator)
+    classes = write_text(directory / "classes.csv", "byte,symbol\n97,2\n98,0\n99,1\n")
+    cluster.run("submit", "shards", *shards, "--byte-classes", classes, "--wait")
+    cluster.run("convert", *shards, "--byte-classes", classes, "-o", directory / "input.dfz")
+    cluster.run("submit", "tables", directory / "input.dfz", "--wait")
+    cluster.run("create", "created", "--job-id", CREATED_JOB_ID)
+    cluster.run("upload", "created", shards[0], "--job-id", CREATED_JOB_ID)
+
+
 def create_jobs(cluster: LocalCluster, input_directory: Path) -> None:
     create_further_jobs(cluster, input_directory / "further")
+    create_table_jobs(cluster, input_directory / "tables")
     cluster.run("submit", "complete", input_directory / "complete", "--workers", NODE_COUNT, "--wait")
     (input_directory / "download.sha256").write_text(hash_download(cluster, "complete"))
     cluster.run("upload", "uploading", input_directory / "uploading/0.dfa.zst")
     pause = JobPause("running", phase="rounds", min_round=1, is_save=True)
     cluster.run("submit", "running", input_directory / "running", "--workers", NODE_COUNT, "--jumps", "off")
     cluster.run("submit", "queued", input_directory / "queued")
+    cluster.run("submit", "queued-shards", input_directory / "tables/shards", "--byte-classes",
+                input_directory / "tables/classes.csv")
     cluster.run("submit", "cancelled", input_directory / "queued")
     cluster.run("cancel", "cancelled")
     pause.wait_until_reached(cluster)
     cluster.run("delete", "deleted")  # Its fragments are still on the disks when the nodes are killed.
     states = {job["name"]: job["state"] for job in cluster.run_json("jobs")}
-    assert states == {name: name for name in INPUTS} | FURTHER_STATES, states
+    assert states == {name: name for name in INPUTS} | FURTHER_STATES | TABLE_JOB_STATES, states
 
 
 def record_cluster(directory: Path) -> None:
@@ -112,7 +133,8 @@ def record_cluster(directory: Path) -> None:
     excluded = ("authority", "credentials", "client.toml", "run", "*.log", "*.tmp")
     run_program("tar", "-cJf", archive, "-C", directory, "--sparse", "--hole-detection=raw",
                 "--owner=0", "--group=0", *(f"--exclude={pattern}" for pattern in excluded),
-                "cluster", "uploading/1.dfa.zst", "hosts.txt", "digests.json", "download.sha256", "further")
+                "cluster", "uploading/1.dfa.zst", "hosts.txt", "digests.json", "download.sha256", "further",
+                "tables")
 
 
 if __name__ == "__main__":

@@ -13,6 +13,8 @@ from .local_cluster import LocalCluster, run_program, wait_until
 from .small_automata import write_text
 from make_release_fixture import NODE_COUNT
 
+INTACT_DISK_STATE = 3
+
 
 def try_lock_addresses(lock, release):
     """etcd's data fixes the addresses of a recorded cluster, so its users on one machine take turns."""
@@ -24,15 +26,17 @@ def try_lock_addresses(lock, release):
         return False
 
 
-def seal_etcd_directory(node_directory):
-    """Makes the extracted directory count as the one that the killed node left, as in an upgrade. A node of
-    release 0.4.0 would otherwise wait for the operator, because it was restored from a backup."""
+def seal_data_directory(node_directory):
+    """Makes the extracted directory count as the one that the killed node left, as in an upgrade. From
+    release 0.4.0 on, a node would otherwise take it for a restored backup."""
     for log_file in node_directory.glob("data/etcd/member/wal/*.wal"):
         log_file.touch()
-    status = (node_directory / "data/etcd/seal").stat()
-    seal = {"version": 2, "identity": [status.st_ino, *divmod(status.st_ctime_ns, 10**9)],
-            "boot_id": Path("/proc/sys/kernel/random/boot_id").read_text().strip()}
-    write_text(node_directory / "run/seal.json", json.dumps(seal))
+    for marker in (node_directory / "data/etcd/seal", *node_directory.glob("data/cluster/records-seal")):
+        status = marker.stat()
+        seal = {"version": 2, "identity": [status.st_ino, *divmod(status.st_ctime_ns, 10**9)],
+                "disk": INTACT_DISK_STATE,
+                "boot_id": Path("/proc/sys/kernel/random/boot_id").read_text().strip()}
+        write_text(node_directory / f"run/{marker.name}.json", json.dumps(seal))
 
 
 @contextmanager
@@ -46,7 +50,7 @@ def restore_cluster(directory, release):
     for path in recorded.glob("cluster/node-*/*"):
         path.replace(directory / path.relative_to(recorded))
     for formation_record in cluster.directory.glob("node-*/formed-*.json"):
-        seal_etcd_directory(formation_record.parent)
+        seal_data_directory(formation_record.parent)
     token = tomllib.loads((cluster.directory / "node-0/node.toml").read_text())["client_token"]
     client_config = cluster.config_file.read_text()
     cluster.config_file.write_text(client_config.replace(cluster.load_config()["token"], token))

@@ -5,10 +5,11 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
-from make_release_fixture import FURTHER_STATES, INPUTS, NODE_COUNT, hash_download
+from make_release_fixture import (CREATED_JOB_ID, FURTHER_STATES, INPUTS, NODE_COUNT, TABLE_JOB_STATES,
+                                  hash_download)
 from support.earlier_releases import MISSING_BINARY_MESSAGE, RELEASES, find_release_binary
 from support.local_cluster import BINARY, run_program, wait_until
-from support.recorded_cluster import restore_cluster
+from support.recorded_cluster import INTACT_DISK_STATE, restore_cluster
 from support.reference_digest import compute_digest
 from support.reference_shards import Records, encode_shard
 
@@ -41,6 +42,8 @@ def check_recorded_jobs(cluster):
         assert compute_digest(output, status["digest_formula"]) == digest, name
     if (recorded / "further").exists():
         check_further_jobs(cluster)
+    if (recorded / "tables").exists():
+        check_table_jobs(cluster)
 
 
 def check_result(cluster, name, input_path):
@@ -52,7 +55,8 @@ def check_result(cluster, name, input_path):
 
 def check_further_jobs(cluster):
     inputs = cluster.directory.with_name("recorded") / "further"
-    states = {job["name"]: job["state"] for job in cluster.run_json("jobs") if job["name"] not in INPUTS}
+    states = {job["name"]: job["state"] for job in cluster.run_json("jobs")
+              if job["name"] not in INPUTS | TABLE_JOB_STATES}
     assert states == FURTHER_STATES
     cluster.run("status", "deleted", exit_code=2)
     assert cluster.run_json("upload", "uploading-members", inputs / "members/1.dfa")["sent_bytes"] == 0
@@ -64,6 +68,29 @@ def check_further_jobs(cluster):
         path = inputs / file_name
         cluster.run("submit", name, path, *cluster.make_digest_option(path), "--wait")
         check_result(cluster, name, path)
+
+
+def check_table_jobs(cluster):
+    """Compares each output with that of `minimize`."""
+    def read_outputs(command, *inputs):
+        prefix = "--" if command == "download" else "--output-"
+        paths = [directory / name for name in ("output.dfa", "output.map", "rules.csv", "bytes.csv")]
+        cluster.run(command, *inputs, "-o", paths[0], "--state-map", paths[1],
+                    f"{prefix}label-table", paths[2], f"{prefix}byte-classes", paths[3])
+        return [path.read_bytes() for path in paths]
+
+    directory = cluster.directory.with_name("recorded") / "tables"
+    shards, classes = directory / "shards", directory / "classes.csv"
+    cluster.run("upload", "created", shards / "worker-1.shard", "--job-id", CREATED_JOB_ID)
+    cluster.run("submit", "created", "--job-id", CREATED_JOB_ID, "--byte-classes", classes)
+    cluster.run("submit", "shards", shards, "--byte-classes", classes)
+    expected = read_outputs("minimize", directory / "input.dfz")
+    assert read_outputs("download", "tables") == expected
+    cluster.run("minimize", shards, "-o", directory / "output.dfa", "--state-map", directory / "output.map")
+    expected[1] = (directory / "output.map").read_bytes()  # It has the IDs of the shard files.
+    for name in ("shards", "queued-shards", "created"):
+        cluster.run("wait", name)
+        assert read_outputs("download", name) == expected, name
 
 
 def list_node_states(cluster, node_id):
@@ -82,7 +109,8 @@ def test_jobs_of_a_release_continue(tmp_path, release):
         assert any(cluster.directory.glob(scratch_pattern))
         cluster.start_nodes()
         check_recorded_jobs(cluster)
-        assert cluster.run_json("status", "running")["attempt"] == 2  # Its checkpoint is of another engine.
+        has_current_engine = RELEASES.index(release) >= RELEASES.index("0.5.0")
+        assert cluster.run_json("status", "running")["attempt"] == (1 if has_current_engine else 2)
         wait_until(lambda: not any(cluster.directory.glob(scratch_pattern)))
         assert list_node_states(cluster, 0) == [(read_version(BINARY), True, False)] * NODE_COUNT
         table = cluster.run("cluster", "status", exit_code=None).stdout
@@ -138,9 +166,8 @@ class MixedCluster:
         self._stack.callback(self._processes[node_id].kill)
 
     def is_admitted(self, node_id):
-        intact_disk_state = 3
         path = self.cluster.directory / f"node-{node_id}/run/records-seal.json"
-        return path.exists() and json.loads(path.read_text())["disk"] == intact_disk_state
+        return path.exists() and json.loads(path.read_text())["disk"] == INTACT_DISK_STATE
 
     def wait_for_states(self, *expected):
         wait_until(lambda: list_node_states(self.cluster, 0) == list(expected))
@@ -159,8 +186,9 @@ def test_node_beside_release_0_3_0_refuses_requests_and_names_the_upgrade_step(t
         assert nodes.cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
 
 
-def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path):
-    release, version = "0.4.0", read_version(BINARY)
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path, release):
+    version = read_version(BINARY)
     old, standby, new = (release, True, False), (version, False, True), (version, True, False)
     with ExitStack() as stack:
         nodes = MixedCluster(stack, tmp_path, release)
@@ -173,8 +201,9 @@ def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path):
             table = nodes.cluster.run("cluster", "status", exit_code=None).stdout
             assert [row.split()[2] for row in table.splitlines()[1:4]] == [version, release, release]
         assert nodes.cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
-        (tmp_path / "a.shard").write_bytes(encode_shard(Records(1, 0, 1)))
-        assert "finish its upgrade" in nodes.cluster.run("upload", "shards", "a.shard", exit_code=1).stderr
+        if release == "0.4.0":
+            (tmp_path / "a.shard").write_bytes(encode_shard(Records(1, 0, 1)))
+            assert "finish its upgrade" in nodes.cluster.run("upload", "a", "a.shard", exit_code=1).stderr
         nodes.restart_node(1, BINARY)
         nodes.wait_for_states(standby, standby, old)
         nodes.restart_node(2, BINARY)
@@ -182,7 +211,7 @@ def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path):
         check_recorded_jobs(nodes.cluster)
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0"])
 def test_old_node_in_an_upgraded_cluster_gets_no_work(tmp_path, release):
     new = (read_version(BINARY), True, False)
     with ExitStack() as stack:
