@@ -21,7 +21,8 @@ std::map<NodeId, Bytes> FragmentHandover::make_requests(const PlacementView& vie
   if (!view.is_settled || !placement.get_topology().contains(node_)) return {};
   std::map<NodeId, std::vector<FragmentId>> fragments_by_holder;
   for (const FragmentId& fragment : disk_.list_fragments()) {
-    const std::vector<FragmentHolders> locations = locate_fragments(placement, fragment.segment);
+    const std::vector<FragmentHolders> locations =
+        locate_fragments(placement.get_job_log(fragment.job_id), fragment.segment);
     const std::optional<NodeId> holder = find_holder(locations, fragment.index);
     if (!holder || *holder == node_ || !view.healthy_nodes.contains(*holder)) continue;
     // This copy may stand for the fragment of another slot. See FragmentDisk.
@@ -49,7 +50,8 @@ Bytes FragmentHandover::answer_request(ByteSpan request) {
   if (reader.read_value<std::uint64_t>() != placement->get_digest()) return {};
   ByteWriter reply;
   for (const FragmentId& fragment : reader.read_array<std::vector<FragmentId>>()) {
-    if (find_holder(locate_fragments(*placement, fragment.segment), fragment.index) == node_ &&
+    if (find_holder(locate_fragments(placement->get_job_log(fragment.job_id), fragment.segment),
+                    fragment.index) == node_ &&
         disk_.probe_fragment(fragment).presence == Presence::kStored)
       reply.write_value(fragment);
   }

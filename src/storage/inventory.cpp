@@ -24,7 +24,8 @@ Inventory::Inventory(const PlacementLog& placement, std::span<const FragmentId> 
     const SegmentRef& segment = fragments[index].segment;
     if (index > 0 && segment == fragments[index - 1].segment) continue;
     holders.clear();
-    for (const FragmentHolders& fragment : locate_fragments(placement, segment)) {
+    for (const FragmentHolders& fragment :
+         locate_fragments(placement.get_job_log(fragments[index].job_id), segment)) {
       holders.insert(holders.end(), fragment.holders.begin(), fragment.holders.end());
     }
     std::ranges::sort(holders);

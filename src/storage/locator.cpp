@@ -95,7 +95,9 @@ std::uint64_t get_fragment_size(const SegmentRef& segment) {
 std::vector<FragmentHolders> locate_fragments(const PlacementLog& placement, const SegmentRef& segment) {
   const Locator locator = get_locator(segment);
   if (locator.placement_version > placement.get_version()) return {};
-  const Stripe& stripe = placement.get_stripes(locator.placement_version).at(locator.stripe_index);
+  const std::vector<Stripe>& stripes = placement.get_stripes(locator.placement_version);
+  if (locator.stripe_index >= stripes.size()) return {};  // It is of a job that is not adopted yet.
+  const Stripe& stripe = stripes[locator.stripe_index];
   const std::vector<unsigned> slots = order_slots(stripe, locator);
   // A write during an outage has less parity, and so has a small segment of release 0.1.0. Repair adds it.
   const unsigned fragment_count =

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/format_version.h"
+#include "base/former_placement.h"
 #include "base/serialization.h"
 #include "storage/slot_reassignment.h"
 
@@ -51,9 +52,17 @@ std::optional<StripeLayout> find_adopted_layout(Kind kind) {
   return std::nullopt;
 }
 
+std::string encode_events(const std::vector<PlacementEvent>& events) {
+  ByteWriter writer;
+  writer.write_value(kFormat.current);
+  writer.write_array(events);
+  return std::string(view_as_text(writer.take_bytes()));
+}
+
 }  // namespace
 
-PlacementLog::PlacementLog(std::string_view encoded) {
+// NOLINTNEXTLINE(misc-no-recursion): a job log has no job logs.
+PlacementLog::PlacementLog(std::string_view encoded, const FormerPlacementsByJob& former_placements) {
   if (encoded.empty()) return;
   ByteReader reader(view_as_bytes(encoded));
   kFormat.require_readable(reader.read_value<std::uint32_t>());
@@ -64,9 +73,49 @@ PlacementLog::PlacementLog(std::string_view encoded) {
     if (const auto layout = find_adopted_layout(event.kind))
       first_versions_.try_emplace(*layout, event.version);
   }
+  std::map<std::string_view, std::shared_ptr<PlacementLog>> distinct_logs;
+  for (const auto& [job_id, encoded_placements] : former_placements) {
+    std::shared_ptr<PlacementLog>& log = distinct_logs[encoded_placements];
+    if (!log) {
+      const std::vector<FormerPlacement> placements = decode_former_placements(encoded_placements);
+      log = std::make_shared<PlacementLog>(placements.at(0).encoded_log);
+      for (std::size_t index = 1; index <= placements.size(); ++index) {
+        const PlacementLog successor(index < placements.size() ? placements[index].encoded_log : encoded);
+        log = std::make_shared<PlacementLog>(
+            log->encode_continued(successor, std::max(placements[index - 1].successor_version, 1U)));
+      }
+    }
+    job_logs_[job_id] = log;
+    digest_ = XXH3_64bits_withSeed(&job_id, sizeof job_id, digest_ ^ log->digest_);
+  }
 }
 
+const PlacementLog& PlacementLog::get_job_log(std::uint64_t job_id) const {
+  const auto log = job_logs_.find(job_id);
+  return log == job_logs_.end() ? *this : *log->second;
+}
+
+/// The roster of `first_version` takes one version: all nodes leave, and then all events up to it apply.
+std::string PlacementLog::encode_continued(const PlacementLog& successor, std::uint32_t first_version) const {
+  std::vector<PlacementEvent> events = events_;
+  if (successor.get_version() < first_version) return encode_events(events);
+  const std::uint32_t next_version = get_version() + 1;
+  std::set<NodeId> nodes;
+  for (const PlacementEvent& event : events_) nodes.insert(event.node);
+  for (const NodeId node : nodes) {
+    for (const Kind kind : {Kind::kLeave, Kind::kUnmarkFull}) events.push_back({next_version, kind, node});
+  }
+  for (const PlacementEvent& event : successor.events_) {
+    if (event.kind != Kind::kEvacuate || event.version >= first_version)
+      events.emplace_back(event).version =
+          next_version + std::max(event.version, first_version) - first_version;
+  }
+  return encode_events(events);
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): a job log has no job logs.
 void PlacementLog::reuse_stripes(const PlacementLog& earlier) {
+  for (const auto& [job_id, log] : job_logs_) log->reuse_stripes(earlier.get_job_log(job_id));
   const auto [earlier_event, event] = std::ranges::mismatch(earlier.events_, events_);
   if (earlier_event != earlier.events_.end() ||
       (event != events_.end() && event->version <= earlier.get_version()))
@@ -78,10 +127,7 @@ void PlacementLog::reuse_stripes(const PlacementLog& earlier) {
 std::string PlacementLog::encode_extended(std::span<const PlacementEvent> events) const {
   std::vector<PlacementEvent> extended = events_;
   for (const PlacementEvent& event : events) extended.emplace_back(event).version = get_version() + 1;
-  ByteWriter writer;
-  writer.write_value(kFormat.current);
-  writer.write_array(extended);
-  return std::string(view_as_text(writer.take_bytes()));
+  return encode_events(extended);
 }
 
 StripeLayout PlacementLog::get_layout(std::uint32_t version) const {

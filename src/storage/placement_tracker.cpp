@@ -44,6 +44,13 @@ void PlacementTracker::set_members(std::vector<StorageMember> members) {
   publish_view(view_->placement);
 }
 
+void PlacementTracker::set_former_placements(FormerPlacementsByJob placements) {
+  const std::scoped_lock lock(mutex_);
+  if (placements == former_placements_) return;
+  former_placements_ = std::move(placements);
+  publish_view(parse_log(encoded_log_));
+}
+
 std::shared_ptr<const PlacementView> PlacementTracker::get_view() const {
   const std::scoped_lock lock(mutex_);
   return view_;
@@ -77,16 +84,12 @@ void PlacementTracker::run_loop(std::stop_token stop_token) {
 
 void PlacementTracker::synchronize_log() {
   const PlacementRegister::Snapshot snapshot = register_.load_value();
-  const auto parse_log = [&](const std::string& encoded) -> std::shared_ptr<const PlacementLog> {
-    const auto log = std::make_shared<PlacementLog>(encoded);
-    log->reuse_stripes(*get_view()->placement);
-    return log;
-  };
-  auto placement = parse_log(snapshot.value);
   std::unique_lock lock(mutex_);
-  if (placement->get_version() < view_->placement->get_version()) return;
   // An unchanged log keeps its cached stripes.
-  publish_view(placement->get_digest() == view_->placement->get_digest() ? view_->placement : placement);
+  const auto placement = snapshot.value == encoded_log_ ? view_->placement : parse_log(snapshot.value);
+  if (placement->get_version() < view_->placement->get_version()) return;
+  encoded_log_ = snapshot.value;
+  publish_view(placement);
   std::vector<PlacementEvent> events = list_due_events(*placement);
   if (placement->get_version() > 0 && !is_log_writer()) return;
   const std::shared_ptr<const PlacementView> view = view_;
@@ -98,11 +101,18 @@ void PlacementTracker::synchronize_log() {
 
   const std::string extended = placement->encode_extended(events);
   if (!register_.compare_and_swap(snapshot.version, extended)) return;
-  placement = parse_log(extended);
-  spdlog::info("storage placement changed: version={} node_count={}", placement->get_version(),
-               placement->get_topology().size());
   lock.lock();
-  publish_view(placement);
+  const auto extended_placement = parse_log(encoded_log_ = extended);
+  publish_view(extended_placement);
+  lock.unlock();
+  spdlog::info("storage placement changed: version={} node_count={}", extended_placement->get_version(),
+               extended_placement->get_topology().size());
+}
+
+std::shared_ptr<const PlacementLog> PlacementTracker::parse_log(const std::string& encoded) const {
+  const auto log = std::make_shared<PlacementLog>(encoded, former_placements_);
+  log->reuse_stripes(*view_->placement);
+  return log;
 }
 
 void PlacementTracker::probe_space(const PlacementView& view, std::vector<PlacementEvent>& events) {

@@ -35,6 +35,8 @@ class PlacementTracker {
                    PlacementRegister& placement_register);
 
   void set_members(std::vector<StorageMember> members);
+  /// The next view has these job logs.
+  void set_former_placements(FormerPlacementsByJob placements);
   std::shared_ptr<const PlacementView> get_view() const;
   /// Reloads the log soon. For a caller that has seen a newer version.
   void request_reload();
@@ -45,6 +47,7 @@ class PlacementTracker {
   /// Asks the healthy nodes for their space if a change with `events`, or the lack of one, depends on it.
   void probe_space(const PlacementView& view, std::vector<PlacementEvent>& events);
   // These require that `mutex_` is held.
+  std::shared_ptr<const PlacementLog> parse_log(const std::string& encoded) const;
   void publish_view(std::shared_ptr<const PlacementLog> placement);
   std::vector<PlacementEvent> list_due_events(const PlacementLog& placement) const;
   bool is_log_writer() const;
@@ -60,6 +63,8 @@ class PlacementTracker {
   std::condition_variable_any reload_requested_;
   bool is_reload_requested_ = true;
   std::vector<StorageMember> members_;
+  FormerPlacementsByJob former_placements_;
+  std::string encoded_log_;  ///< Of `view_`.
   std::uint64_t recovery_count_ = 0;
   std::map<NodeId, std::uint64_t> latest_recoveries_;
   std::map<NodeId, std::int64_t> registrations_;

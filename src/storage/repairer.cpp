@@ -224,7 +224,8 @@ void Repairer::rebuild_fragments(const PlacementView& view, const std::set<Fragm
     if (fragment == fragments.end()) fragment = fragments.begin();
     const Clock::time_point start_time = Clock::now();
     const bool is_lacking = node_.disk.lacks_fragment(*fragment);
-    const std::vector<FragmentHolders> locations = locate_fragments(*view.placement, fragment->segment);
+    const std::vector<FragmentHolders> locations =
+        locate_fragments(view.placement->get_job_log(fragment->job_id), fragment->segment);
     const FragmentHolders& location =
         *std::ranges::find(locations, fragment->index, &FragmentHolders::fragment_index);
     // A replacement must be complete before the next machine is destroyed.
@@ -321,7 +322,8 @@ std::set<NodeId> Repairer::find_missing_fragments(const PlacementView& view,
   add_segments(known_fragments);
   for (auto& reply : replies) add_segments(std::move(reply.second).reinterpret_as<FragmentId>());
   for (FragmentId fragment : segments) {
-    for (const FragmentHolders& location : locate_fragments(placement, fragment.segment)) {
+    for (const FragmentHolders& location :
+         locate_fragments(placement.get_job_log(fragment.job_id), fragment.segment)) {
       fragment.index = location.fragment_index;
       if (location.holders.back() == self && node_.disk.lacks_fragment(fragment))
         missing_fragments.insert(fragment);

@@ -211,7 +211,7 @@ class SegmentProbe {
   const std::uint64_t job_id_;
   const ProbeScope scope_;
   const std::shared_ptr<const PlacementView> view_ = node_.tracker.get_view();
-  const PlacementLog& placement_ = *view_->placement;
+  const PlacementLog& placement_ = view_->placement->get_job_log(job_id_);
   const LossModel loss_model_{placement_.get_topology(), placement_.get_roster().suspended_nodes,
                               placement_.get_layout(placement_.get_version())};
 };

@@ -194,7 +194,8 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
   if (attempts.empty() || plan.is_feasible() || attempts.back().plan.is_feasible()) {
     const std::size_t fragment_count = plan.holders.size();
     const Locator locator = get_locator(plan.segment);
-    const Stripe& stripe = view->placement->get_stripes(locator.placement_version)[locator.stripe_index];
+    const Stripe& stripe = view->placement->get_job_log(write->group.job_id)
+                               .get_stripes(locator.placement_version)[locator.stripe_index];
     attempts.push_back(
         {std::move(plan), std::vector(fragment_count, FragmentState::kUnsent), {view->placement, &stripe}});
   } else if (Clock::now() - attempts.back().send_time < kResendInterval) {
@@ -267,8 +268,9 @@ WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& v
     return view.healthy_nodes.contains(node) && write.attempts.size() < kMaxAttemptCount &&
            !holder.is_stalled && !is_backlogged(holder) && now >= holder.backoff_deadline;
   };
-  return plan_write(*view.placement, {write.segment_id, write.content->size(), write.group.retention,
-                                      view.cluster_size, is_usable, write.session->epoch_number});
+  return plan_write(view.placement->get_job_log(write.group.job_id),
+                    {write.segment_id, write.content->size(), write.group.retention, view.cluster_size,
+                     is_usable, write.session->epoch_number});
 }
 
 void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lock) {
@@ -360,7 +362,9 @@ void SegmentWriter::handle_refusal(const std::shared_ptr<Write>& write, Attempt&
 
 void SegmentWriter::acknowledge_write(const std::shared_ptr<Write>& write, Attempt& attempt) {
   const Locator locator = get_locator(attempt.plan.segment);
-  written_stripes_.emplace(locator.placement_version, locator.stripe_index);
+  // The periodic comparison reaches the later holders of a job with other version numbers.
+  if (!tracker_.get_view()->placement->has_job_log(write->group.job_id))
+    written_stripes_.emplace(locator.placement_version, locator.stripe_index);
   add_later_holders(*attempt.stripe);
   attempt.is_acknowledged = true;
   straggler_count_ += attempt.count_fragments(FragmentState::kPending);
