@@ -305,7 +305,7 @@ paths:
       - name: piece_version
         in: query
         schema: {type: integer, default: 1}
-        description: The latest version of pieces that the client reads. The node converts later ones.
+        description: The latest version of pieces that the client reads. The node converts later ones, except for a job of shard files.
     get:
       operationId: read_rows
       description: Reads rows of a complete job's minimal automaton.
@@ -469,7 +469,7 @@ components:
           type: [string, "null"]
         refused_input: {type: [string, "null"], description: Why the job last refused a different input.}
         exceeds_cluster_memory:
-          description: The job is stalled because it ran out of memory on all nodes together. It resumes when memory is added.
+          description: The job is stalled because it needs more memory than all nodes have together. It resumes when memory is added.
           type: boolean
         refused_submission:
           description: Why the latest submission of a sealed job was refused. Also the `reason`, if it has no other.

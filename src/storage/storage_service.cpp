@@ -53,7 +53,7 @@ class ClusterStore : public JobStore {
   std::uint64_t get_bytes_received() const override { return session_->bytes_received; }
 
  private:
-  /// Lost input cannot be computed again, and is left to the audit.
+  /// A lost upload cannot be computed again, and is left to the audit.
   void require_not_lost(const SegmentRef& segment) {
     const storage::Locator locator = storage::get_locator(segment);
     SegmentSurvey survey;
@@ -66,12 +66,12 @@ class ClusterStore : public JobStore {
     if (!survey.pack_problem.empty()) {
       const std::string message =
           fmt::format("segment {:016x} of job {} is {}", locator.segment_id, job_id_, survey.pack_problem);
-      const bool is_recomputable = session_->epoch_number != 0 && locator.retention != Retention::kInput &&
-                                   !repairer_.is_job_unreadable(job_id_);
+      const bool is_recomputable =
+          session_->epoch_number != 0 && !is_uploaded(segment) && !repairer_.is_job_unreadable(job_id_);
       if (survey.has_lasting_pack_problem && is_recomputable) throw LostSegmentError(message);
       throw UnavailableError(message);
     }
-    if (locator.retention == Retention::kInput || !survey.has_lost_segment) return;
+    if (is_uploaded(segment) || !survey.has_lost_segment) return;
     throw LostSegmentError(fmt::format("segment {:016x} of job {} is lost: fewer than {} fragments remain",
                                        locator.segment_id, job_id_, locator.data_count));
   }
@@ -104,6 +104,13 @@ SegmentSurvey& SegmentSurvey::operator+=(const SegmentSurvey& other) {
 std::uint32_t get_save_number(const SegmentRef& segment) {
   const storage::Locator locator = storage::get_locator(segment);
   return locator.retention == Retention::kSave ? locator.segment_id >> storage::kSaveNumberShift : 0;
+}
+
+bool is_uploaded(const SegmentRef& segment) {
+  const storage::Locator locator = storage::get_locator(segment);
+  // Releases before 0.4.0 recorded no epoch in their checkpoints either.
+  return locator.epoch_number == 0 &&
+         (locator.retention == Retention::kInput || locator.retention == Retention::kResult);
 }
 
 struct StorageService::State : storage::StorageNode {

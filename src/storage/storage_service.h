@@ -57,6 +57,9 @@ struct SegmentGroup {
 /// Returns SegmentGroup::save_number.
 std::uint32_t get_save_number(const SegmentRef& segment);
 
+/// Whether `segment` was written for a client's request, and not by an epoch that a job can repeat.
+bool is_uploaded(const SegmentRef& segment);
+
 /// The jobs whose records say that they have ended. Any other job keeps all its groups, so a stale or
 /// incomplete list is safe: it deletes less.
 struct EndedJobs {

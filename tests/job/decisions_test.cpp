@@ -74,6 +74,7 @@ class FaultResponseTest : public testing::Test {
     const std::vector<NodeId> node_ids = view_.get_healthy_node_ids();
     const std::optional plan = plan_epoch(job_.record, view_, {node_ids.begin(), node_ids.end()});
     if (plan) job_.record = begin_epoch(job_, *plan, retry_, "", /*unix_time=*/1);
+    ++job_.revision;
     return plan.has_value();
   }
 
@@ -432,6 +433,45 @@ TEST_F(FaultResponseTest, LostCheckpointsGiveWayToThoseOfEarlierPhasesInOneNewAt
   EXPECT_EQ(job_.record.recoveries[0].resumed_from_round, 3);
   EXPECT_EQ(job_.record.attempt, 2);
   EXPECT_EQ(job_.record.rejection_count, 1);
+}
+
+TEST_F(FaultResponseTest, FaultThatIsDetectedAgainAfterAFailedWriteGetsTheSameResponse) {
+  using enum FaultKind;
+  for (const FaultKind kind :
+       {kLostSegment, kTransientError, kDamagedScratch, kRefusedScratch, kInternalError}) {
+    commit_checkpoint(Phase::kRounds, 3);
+    for (int epoch = 0; epoch < 4; ++epoch) {
+      const Fault fault{.kind = kind, .cause = "the cause"};
+      const FaultResponse first = respond_to_fault(job_, retry_, fault, view_, /*now=*/0, kUnixTime);
+      const FaultResponse second = respond_to_fault(job_, first.retry, fault, view_, /*now=*/0, kUnixTime);
+      EXPECT_EQ(second.discards_checkpoint, first.discards_checkpoint);
+      EXPECT_EQ(second.retry.error_count, first.retry.error_count);
+      EXPECT_EQ(second.retry.internal_error_count, first.retry.internal_error_count);
+      EXPECT_EQ(encode_record(second.record), encode_record(first.record));
+      apply_response(second);
+      ASSERT_TRUE(start_epoch());
+    }
+  }
+}
+
+TEST_F(FaultResponseTest, JobWhoseEstimateOutgrowsTheClusterExceedsItsMemory) {
+  job_.record.specification.memory_bytes = 200'000'000'000;
+  job_.record = stall_for_memory(job_, "", view_).value_or(job_.record);
+  EXPECT_TRUE(exceeds_cluster_memory(job_.record, view_));
+  EXPECT_THAT(job_.record.reason, HasSubstr("it needs 200 GB of memory, more than the cluster's 145 GB"));
+  EXPECT_FALSE(stall_for_memory(job_, "", view_));
+  view_.nodes[7].alive = false;
+  EXPECT_FALSE(exceeds_cluster_memory(job_.record, view_));
+}
+
+TEST_F(FaultResponseTest, RepeatedGroupingIsPlannedWithItsOwnDemand) {
+  const JobDemand demand{5, 6, 7, 8, 9};
+  job_.record.specification.shards = {
+      .shape = {.shard_count = 1}, .records = {.size = 1}, .mapping = {.size = 2}, .grouping_demand = demand};
+  job_.record = decode_record(encode_record(job_.record)).get<JobRecord>();
+  const JobSpecification job = discard_lost_checkpoint(job_).record.specification;
+  EXPECT_TRUE(job.needs_grouping());
+  EXPECT_EQ(nlohmann::json(job.get_demand()), nlohmann::json(demand));
 }
 
 TEST_F(FaultResponseTest, NumbersOfCommittedSavesAreNeverReused) {

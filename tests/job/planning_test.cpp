@@ -122,6 +122,15 @@ TEST(PlanningTest, SmallNodeComputesWithFewerRanksAfterAShortage) {
   EXPECT_EQ(plan_epoch(record, view, {0}).value_or(EpochPlan{}).shard_count, 2);
 }
 
+TEST(ExclusionListTest, OnlyAFaultInAnotherEpochDoublesTheExclusion) {
+  const ClusterView view = make_view(2);
+  ExclusionList exclusions;
+  for (const Revision epoch : {7, 7, 7, 8}) {
+    exclusions.exclude_node(1, view.nodes.at(1).incarnation, FaultKind::kLost, /*now=*/0, epoch);
+    EXPECT_EQ(exclusions.select_eligible_nodes(view, /*now=*/5).contains(1), epoch == 7);
+  }
+}
+
 TEST(ExclusionListTest, RestartsStopEndingTheExclusionOfAFlappingNode) {
   ClusterView view = make_view(3);
   ExclusionList exclusions;

@@ -44,6 +44,21 @@ std::vector<Rank> EpochPlan::get_shard_ranks() const {
   return shard_ranks;
 }
 
+void JobSpecification::discard_grouping() {
+  if (!has_shards() || needs_grouping()) return;
+  initial_checkpoint = shards.records;
+  shards.mapping = {};
+  if (shards.grouping_demand.memory_bytes != 0) set_demand(shards.grouping_demand);
+}
+
+void JobSpecification::set_demand(const JobDemand& demand) {
+  memory_bytes = demand.memory_bytes;
+  in_memory_bytes = demand.in_memory_bytes;
+  storage_bytes = demand.storage_bytes;
+  extra_storage_bytes = demand.extra_storage_bytes;
+  scratch_bytes = demand.scratch_bytes;
+}
+
 void JobRecord::add_recovery(Recovery recovery) {
   if (recoveries.size() == kMaxRecoveryEntries) recoveries.erase(recoveries.begin());
   recoveries.push_back(std::move(recovery));

@@ -12,6 +12,7 @@
 #include "api/job_id.h"
 #include "api/jump_mode.h"
 #include "api/upload_types.h"
+#include "automaton/verified_digests.h"
 #include "base/memory_budget.h"
 #include "checkpoint/checkpoint.h"
 #include "etcd/client/etcd_client.h"
@@ -70,6 +71,29 @@ struct Recovery {
   double time = 0;
 };
 
+/// The fields of JobSpecification that have the same names.
+struct JobDemand {
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t in_memory_bytes = 0;
+  std::uint64_t storage_bytes = 0;
+  std::uint64_t extra_storage_bytes = 0;
+  std::uint64_t scratch_bytes = 0;
+};
+
+enum class InputFaultKind : std::uint8_t {
+  kNone,
+  kTransition,  ///< It has a conflict, or is missing.
+  kSize,        ///< There are too many IDs or rule sets.
+};
+
+/// Why a grouping took its records for no automaton.
+struct InputFault {
+  InputFaultKind kind = InputFaultKind::kNone;
+  // Of the transition.
+  std::uint64_t source_id = 0;
+  std::uint32_t symbol = 0;
+};
+
 /// The input of a job of shard files. Its first epoch groups their records into rows, and ends by entering
 /// those in the JobSpecification. See docs/design/shard-grouping.md.
 struct ShardSpecification {
@@ -78,7 +102,10 @@ struct ShardSpecification {
   SegmentRef mapping;  ///< Holds the StoredMapping. Of size 0 until the records are grouped.
   StateNumber id_count = 0;
   std::uint64_t label_count = 0;
-  bool is_invalid = false;  ///< The job has failed, because the records are no automaton.
+  bool is_invalid = false;     ///< The job has failed, because the records are no automaton.
+  InputFault suspected_fault;  ///< Found by the previous attempt. This one has to confirm it.
+  JobDemand grouping_demand;   ///< Saved by the grouping, for its repetition. Zero before release 0.6.0.
+  TableDigests table_digests;  ///< Of a complete job. Zero before release 0.6.0.
 };
 
 /// Fixed when the job is sealed, except for `priority`. For shard files, `shape` and the estimates are
@@ -105,6 +132,12 @@ struct JobSpecification {
 
   bool has_shards() const { return shards.shape.shard_count != 0; }
   bool needs_grouping() const { return has_shards() && shards.mapping.size == 0; }
+  /// Makes a job whose records are grouped need the grouping again. Has no effect on any other.
+  void discard_grouping();
+  JobDemand get_demand() const {
+    return {memory_bytes, in_memory_bytes, storage_bytes, extra_storage_bytes, scratch_bytes};
+  }
+  void set_demand(const JobDemand& demand);
   std::uint64_t get_transition_count() const { return std::uint64_t{shape.state_count} * shape.symbol_count; }
 };
 
@@ -325,8 +358,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemoryHistory, reduction_count, 
                                                 oom_kill_count, oom_kill_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointRef, segment, round, phase)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardSpecification, shape, records, mapping, id_count, label_count,
-                                   is_invalid)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDemand, memory_bytes, in_memory_bytes, storage_bytes,
+                                   extra_storage_bytes, scratch_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputFault, kind, source_id, symbol)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableDigests, state_ids, label_table)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShardSpecification, shape, records, mapping, id_count,
+                                                label_count, is_invalid, suspected_fault, grouping_demand,
+                                                table_digests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial_checkpoint, input_checksum,
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
                                                 in_memory_bytes, storage_bytes, extra_storage_bytes,

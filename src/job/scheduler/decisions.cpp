@@ -157,15 +157,20 @@ std::optional<JobRecord> review_stalled_job(const JobRecord& record, const Retry
 FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, const ClusterView& view,
                                double now, double unix_time) {
   const SegmentRef checkpoint = job.progress.get_resume_checkpoint().segment;
-  if (retry.checkpoint != checkpoint) retry = {checkpoint};
-  if (fault.kind == FaultKind::kInternalError) ++retry.internal_error_count;
-  if (fault.kind == FaultKind::kLostSegment) ++retry.lost_segment_count;
+  const bool has_discarded =
+      retry.counted_epoch != job.revision && retry.lost_segment_count >= kMaxLostSegmentCount;
+  if (retry.checkpoint != checkpoint || has_discarded) retry = {checkpoint};
   // A node discards its damaged files, so only its second report shows a lasting cause.
-  const bool is_error = fault.kind == FaultKind::kTransientError || fault.kind == FaultKind::kInternalError ||
-                        fault.kind == FaultKind::kRefusedScratch ||
-                        (fault.kind == FaultKind::kDamagedScratch &&
-                         !retry.damaged_scratch_nodes.insert(fault.reporter).second);
-  if (is_error) ++retry.error_count;
+  const bool is_error =
+      fault.kind == FaultKind::kTransientError || fault.kind == FaultKind::kInternalError ||
+      fault.kind == FaultKind::kRefusedScratch ||
+      (fault.kind == FaultKind::kDamagedScratch &&
+       retry.damaged_scratch_epochs.try_emplace(fault.reporter, job.revision).first->second != job.revision);
+  if (std::exchange(retry.counted_epoch, job.revision) != job.revision) {
+    if (fault.kind == FaultKind::kInternalError) ++retry.internal_error_count;
+    if (fault.kind == FaultKind::kLostSegment) ++retry.lost_segment_count;
+    if (is_error) ++retry.error_count;
+  }
 
   FaultResponse response{job.record, retry};
   if (fault.kind == FaultKind::kRefusedScratch)
@@ -191,7 +196,9 @@ FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fa
               fault.cause, std::min(std::ldexp(1.0, doubling_count), kMaxRetrySeconds), now, unix_time);
   } else if (fault.kind == FaultKind::kLostSegment && retry.lost_segment_count >= kMaxLostSegmentCount) {
     response.record.stall_job(fault.cause, fault.cause);
-    response.retry = {};
+    response.retry = {.checkpoint = checkpoint,
+                      .lost_segment_count = retry.lost_segment_count,
+                      .counted_epoch = job.revision};
     response.discards_checkpoint = true;
   } else if (retry.internal_error_count >= kMaxInternalErrorCount) {
     response.record.end_job(JobState::kFailed, fault.cause);
@@ -210,8 +217,7 @@ Job discard_lost_checkpoint(Job job) {
   const bool is_grouped = input.has_shards() && !input.needs_grouping();
   if (is_grouped) {
     // The lost segment may be one of the grouped rows, which every checkpoint needs.
-    input.initial_checkpoint = input.shards.records;
-    input.shards.mapping = {};
+    input.discard_grouping();
     fallbacks.clear();
   }
   if (job.progress.checkpoint.size != 0 || is_grouped) ++job.record.attempt;
@@ -341,28 +347,34 @@ void expire_shortages(JobRecord& job, const RetryState& retry, const ClusterView
 }
 
 bool exceeds_cluster_memory(const JobRecord& job, const ClusterView& view) {
-  return job.state == JobState::kStalled && !job.has_epoch() && job.memory.required_bytes > 0 &&
+  return job.state == JobState::kStalled && !job.has_epoch() &&
          view.get_healthy_node_ids() == list_unremoved_ids(view) && !fits_healthy_nodes(job, view);
 }
 
 std::optional<JobRecord> stall_for_memory(const Job& job, const std::string& interruption,
                                           const ClusterView& view) {
   JobRecord record = job.record;
-  const std::string reason = describe_missing_memory(record, view);
-  if (job.get_state() == JobState::kStalled && record.reason == reason && !record.has_epoch())
+  record.stall_job("", interruption, record.retry_at);
+  record.reason = describe_missing_memory(record, view);
+  if (job.get_state() == JobState::kStalled && job.record.reason == record.reason && !job.record.has_epoch())
     return std::nullopt;
-  record.stall_job(reason, interruption, record.retry_at);
   return record;
 }
 
 std::string describe_missing_memory(const JobRecord& job, const ClusterView& view) {
-  if (exceeds_cluster_memory(job, view)) {
+  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  if (exceeds_cluster_memory(job, view) && job.memory.required_bytes > 0) {
     return truncate_message(
         fmt::format("job does not fit: it needs more than the cluster's {} of usable memory, and resumes "
                     "when memory is added; {}",
                     format_bytes(job.memory.exhausted_bytes), job.interruption));
   }
-  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  if (exceeds_cluster_memory(job, view)) {
+    return fmt::format(
+        "job does not fit: it needs {} of memory, more than the cluster's {} of usable memory, and resumes "
+        "when memory is added",
+        format_bytes(job.get_required_memory()), format_bytes(get_usable_memory(view, node_ids)));
+  }
   return fmt::format(
       "waiting for nodes: the job needs {}{} of memory on reachable nodes, and the {} healthy ones have {}",
       job.memory.required_bytes > 0 ? "more than " : "", format_bytes(job.get_required_memory()),

@@ -25,9 +25,11 @@ struct RetryState {
   int error_count = 0;
   int internal_error_count = 0;
   int lost_segment_count = 0;
-  std::set<NodeId> damaged_scratch_nodes;
+  std::map<NodeId, Revision> damaged_scratch_epochs;  ///< The first of each node.
   double retry_time = 0;
   double shortage_expiry_time = 0;  ///< See expire_shortages.
+  /// The latest epoch whose fault the counts include. It is detected again if the response was not written.
+  Revision counted_epoch = 0;
 };
 using RetryStates = std::map<JobId, RetryState>;
 
@@ -107,8 +109,8 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
 /// shortage may have had a passing cause. A job that now gets more memory than that drops its restrictions.
 void expire_shortages(JobRecord& job, const RetryState& retry, const ClusterView& view, double now);
 
-/// Whether `job` is stalled because it ran out of memory, and has no other plan although all nodes are
-/// healthy.
+/// Whether `job` is stalled, and has no plan although all nodes are healthy: it ran out of memory, or its
+/// estimate has outgrown the cluster.
 bool exceeds_cluster_memory(const JobRecord& job, const ClusterView& view);
 
 /// Returns the record of a job for which there is no plan, or nothing if users already see just that.

@@ -15,13 +15,15 @@ constexpr int kRecurringFaultCount = 3;
 
 }  // namespace
 
-void ExclusionList::exclude_node(NodeId node_id, std::uint64_t incarnation, FaultKind kind, double now) {
+void ExclusionList::exclude_node(NodeId node_id, std::uint64_t incarnation, FaultKind kind, double now,
+                                 Revision epoch) {
   Exclusion& exclusion = exclusions_[node_id];
+  if (epoch != 0 && exclusion.epoch == epoch) --exclusion.fault_count;
   const int earlier_count = now > exclusion.end_time + kMaxExclusionSeconds ? 0 : exclusion.fault_count;
   const bool is_short =
       kind == FaultKind::kLost || kind == FaultKind::kPartitioned || kind == FaultKind::kTransientError;
   const double seconds = std::ldexp(is_short ? kShortExclusionSeconds : kLongExclusionSeconds, earlier_count);
-  exclusion = {kind, incarnation, earlier_count + 1, now + std::min(seconds, kMaxExclusionSeconds)};
+  exclusion = {kind, incarnation, earlier_count + 1, now + std::min(seconds, kMaxExclusionSeconds), epoch};
 }
 
 std::set<NodeId> ExclusionList::select_eligible_nodes(const ClusterView& view, double now) const {

@@ -11,7 +11,9 @@ namespace dfamin {
 /// doubles in length each time it recurs, so a flapping node causes few recoveries. Times are in seconds.
 class ExclusionList {
  public:
-  void exclude_node(NodeId node_id, std::uint64_t incarnation, FaultKind kind, double now);
+  /// All faults of a node in one `epoch` count as one. That is 0 for a fault outside an epoch.
+  void exclude_node(NodeId node_id, std::uint64_t incarnation, FaultKind kind, double now,
+                    Revision epoch = 0);
 
   /// Returns the healthy nodes that are not excluded. A restart ends an exclusion, except a recurring one.
   std::set<NodeId> select_eligible_nodes(const ClusterView& view, double now) const;
@@ -29,6 +31,7 @@ class ExclusionList {
     std::uint64_t incarnation = 0;
     int fault_count = 0;
     double end_time = 0;
+    Revision epoch = 0;
   };
 
   const Exclusion* find_exclusion(const ClusterView& view, NodeId node_id, double now) const;

@@ -215,7 +215,7 @@ bool Scheduler::handle_fault(const Job& mirrored_job, Fault fault, const Cluster
   if (!job || job->revision != mirrored_job.revision) return true;
   if (has_had_time_slice(age)) job->record.deferred_at = 0;
 
-  const std::vector<NodeId> excluded = exclude_suspects(fault, job->record.plan);
+  const std::vector<NodeId> excluded = exclude_suspects(fault, *job);
   spdlog::warn("event=fault_detected job={} epoch={} excluded_nodes=[{}] cause=\"{}\"", job->name,
                job->revision, fmt::join(excluded, ","), fault.cause);
   // The job may need the memory of the slow nodes.
@@ -253,6 +253,7 @@ bool Scheduler::has_substitutes(const Job& job, const ClusterView& view, std::sp
 }
 
 void Scheduler::discard_checkpoint(Job job) {
+  write_barrier_.await_recent_publication();
   const SegmentRef lost = job.progress.get_resume_checkpoint().segment;
   UpdateOutcome outcome = UpdateOutcome::kProgressChanged;
   while (outcome == UpdateOutcome::kProgressChanged && job.progress.get_resume_checkpoint().segment == lost) {
@@ -266,13 +267,15 @@ void Scheduler::discard_checkpoint(Job job) {
                job.record.reason);
 }
 
-std::vector<NodeId> Scheduler::exclude_suspects(const Fault& fault, const EpochPlan& plan) {
+std::vector<NodeId> Scheduler::exclude_suspects(const Fault& fault, const Job& job) {
+  const EpochPlan& plan = job.record.plan;
   std::vector<NodeId> node_ids = fault.other_end ? find_smaller_side(node_.transport, plan.get_node_ids(),
                                                                      fault.suspects[0], *fault.other_end)
                                                  : fault.suspects;
   for (const Participant& participant : plan.participants) {
     if (std::ranges::count(node_ids, participant.node) == 0) continue;
-    term_.exclusions.exclude_node(participant.node, participant.incarnation, fault.kind, get_clock_seconds());
+    term_.exclusions.exclude_node(participant.node, participant.incarnation, fault.kind, get_clock_seconds(),
+                                  job.revision);
   }
   return node_ids;
 }
@@ -370,10 +373,8 @@ void Scheduler::probe_candidates(const Job& job, const EpochPlan& plan, Probes& 
 void Scheduler::write_record(Job& job, const std::function<JobRecord()>& make_record) {
   for (;;) {
     JobUpdate update{.record = make_record(), .conditions = {term_.coordinator.get_fence()}};
-    if (update.record->has_epoch()) {
-      write_barrier_.await_recent_publication();
-      fence_epoch_start(update, term_.snapshot->revision);
-    }
+    if (update.record->has_epoch() || update.record->has_ended()) write_barrier_.await_recent_publication();
+    if (update.record->has_epoch()) fence_epoch_start(update, term_.snapshot->revision);
     const UpdateOutcome outcome = update_job(node_.etcd, job, std::move(update));
     if (outcome == UpdateOutcome::kFenced) return;
     if (outcome == UpdateOutcome::kApplied) break;

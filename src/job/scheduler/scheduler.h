@@ -67,7 +67,7 @@ class Scheduler {
   /// Writes the record of `job`, and drops its checkpoint unless it has just committed another.
   void discard_checkpoint(Job job);
   /// Returns the excluded nodes.
-  std::vector<NodeId> exclude_suspects(const Fault& fault, const EpochPlan& plan);
+  std::vector<NodeId> exclude_suspects(const Fault& fault, const Job& job);
   std::set<NodeId> select_eligible_nodes(const ClusterView& view) const {
     return term_.exclusions.select_eligible_nodes(view, get_clock_seconds());
   }

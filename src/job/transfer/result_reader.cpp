@@ -147,6 +147,13 @@ std::vector<ResultPiece> ResultReader::read_result(const std::string& name, JobI
                                                    ResultDataset dataset, StateNumber first_state,
                                                    StateNumber end_state, PieceVersion version) {
   const Job job = read_complete_job(name, job_id);
+  // Such a client would write the state map without its IDs, and the labels without their table.
+  if (version == PieceVersion::kLegacy && job.record.specification.has_shards() && !is_in_mapping(dataset)) {
+    throw InvalidInputError(fmt::format(
+        "job {} was made of shard files, whose result needs piece_version {}; download it with release 0.5.0 "
+        "or later",
+        name, static_cast<unsigned>(PieceVersion::kCurrent)));
+  }
   const StateNumber item_count = count_items(job.record, dataset);
   if (first_state >= end_state || end_state > item_count) {
     throw InvalidInputError(

@@ -143,10 +143,8 @@ void Committer::reject_result(const VerificationError& error) {
   if (++record.rejection_count >= kMaxSeedCount) {
     record.end_job(JobState::kFailed,
                    fmt::format("verification failed in {} attempts: {}", kMaxSeedCount, error.what()));
-  } else if (JobSpecification& job = record.specification; job.has_shards()) {
-    // The grouping may have caused it.
-    job.initial_checkpoint = job.shards.records;
-    job.shards.mapping = {};
+  } else {
+    record.specification.discard_grouping();  // It may be the cause.
   }
   end_attempt(std::move(record));
 }

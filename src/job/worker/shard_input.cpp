@@ -32,6 +32,7 @@ JobSpecification group_job_input(const RankEnvironment& environment, const JobRe
   job.shards.mapping = write_mapping_manifest(environment.store, grouped.mapping);
   job.shards.id_count = grouped.mapping.id_count;
   job.shards.label_count = grouped.mapping.label_count;
+  job.shards.grouping_demand = job.get_demand();
   record_demand(estimate_resources(grouped.statistics), view, job);
   spdlog::info("event=shards_grouped job_id={} state_count={} label_count={} row_bytes={} memory_bytes={}",
                record.job_id, job.shape.state_count, job.shards.label_count, grouped.statistics.input_bytes,
