@@ -1,55 +1,108 @@
 #!/usr/bin/env python3
-"""Compiles rules to shard files and byte classes, as the workers of a distributed compiler would.
+r"""Compiles rules to shard files and byte classes, as the workers of a distributed compiler would.
 
 Usage: compile_rules.py RULES DIRECTORY
-A line of RULES is a rule ID, a space and a pattern, which may match anywhere unless it starts with ^. It has
-bytes, escapes, classes and dots, each with an optional ?, * or +. DIRECTORY gets shards/ and classes.csv.
+A line of RULES is a rule ID, a space or a tab, and a pattern, which may match anywhere unless it starts
+with ^. It has characters, escapes, classes and dots, each with an optional ?, * or +, which mean the same
+as in a bytes pattern of Python's re with DOTALL. The escapes are \xHH, \a \f \n \r \t \v, \d \s \w and
+their capitals, and \ before a character that is no letter or digit. Other syntax is an error. Lines with
+one ID are alternatives, and a line that starts with # is a comment. DIRECTORY gets shards/ and classes.csv.
 """
 
+import json
 import re
 import struct
 import sys
 from pathlib import Path
+from typing import NamedTuple
 
 SHARD_COUNT = 4
-ATOM = re.compile(rb"(\\x[0-9a-fA-F]{2}|\\.|\[\^?(?:\\.|[^\]\\])+\]|[^][(){}|^$?*+\\])([?*+]?)")
-Step = tuple[frozenset[int], bytes]  # The bytes of an atom, and "", "?" or "*".
-Subset = frozenset[tuple[int, int]]  # Pairs of a rule ID and a number of finished steps.
+MAX_RULE_ID = 2**32 - 1
+ESCAPE = r"\\x[0-9a-fA-F]{2}|\\[afnrtvdswDSW]|\\(?![0-9a-zA-Z])[ -~]"
+CLASS = rf"\[\^?(?:{ESCAPE}|(?![][\\])[ -~])+\]"
+# A character of several bytes takes no quantifier. U+FFFD stands for bytes that are not valid UTF-8.
+ATOM = re.compile(rf"(?P<atom>{ESCAPE}|{CLASS}|(?![][(){{}}|^$?*+\\])[ -~])(?P<quantifier>[?*+]?)"
+                  r"|[^\x00-\xa0\ufffd]")
+Step = tuple[frozenset[int], str]  # The bytes of an atom, and "", "?" or "*".
+Subset = frozenset[tuple[int, int]]  # Pairs of an index into the rules and a number of finished steps.
 
 
-def parse_pattern(pattern: bytes) -> list[Step]:
-    pattern = pattern[1:] if pattern.startswith(b"^") else b".*" + pattern
-    if ATOM.sub(b"", pattern):
-        sys.exit(f"pattern {pattern!r} has unsupported syntax")
-    steps = []
-    for atom, quantifier in ATOM.findall(pattern):
-        members = frozenset(byte for byte in range(256) if re.fullmatch(atom, bytes([byte]), re.DOTALL))
-        steps += [(members, b""), (members, b"*")] if quantifier == b"+" else [(members, quantifier)]
+class Rule(NamedTuple):
+    rule_id: int
+    steps: list[Step]
+
+
+def parse_pattern(pattern: str) -> list[Step]:
+    is_anchored = pattern.startswith("^")
+    steps: list[Step] = [] if is_anchored else [(frozenset(range(256)), "*")]
+    offset = int(is_anchored)
+    while offset < len(pattern):
+        if not (match := ATOM.match(pattern, offset)):
+            raise ValueError(f"pattern has unsupported syntax or invalid UTF-8 at {pattern[offset:]!a}")
+        if match[0] == " " and offset in (0, len(pattern) - 1):
+            raise ValueError(r"pattern starts or ends with a space; remove it, or write \x20")
+        offset = match.end()
+        if not match["atom"]:
+            steps += [(frozenset([byte]), "") for byte in match[0].encode()]
+            continue
+        atom = re.compile(match["atom"].encode(), re.DOTALL)
+        members = frozenset(byte for byte in range(256) if atom.fullmatch(bytes([byte])))
+        quantifier = match["quantifier"]
+        steps += [(members, ""), (members, "*")] if quantifier == "+" else [(members, quantifier)]
     return steps
 
 
-def close_subset(rules: dict[int, list[Step]], subset: Subset) -> Subset:
-    skipped = {(rule_id, index + 1) for rule_id, index in subset
-               if index < len(rules[rule_id]) and rules[rule_id][index][1]}
-    return subset if skipped <= subset else close_subset(rules, subset | skipped)
+def parse_rule(line: str) -> Rule:
+    match = re.fullmatch(r"([0-9]{1,20})([ \t])(.+)", line)
+    if not match or int(match[1]) > MAX_RULE_ID:
+        raise ValueError(f"line is {line!a}, expected a rule ID up to {MAX_RULE_ID}, a space and a pattern")
+    if match[2] == "\t" and match[3].startswith('"'):
+        raise ValueError(r'a spreadsheet may have quoted the pattern; remove the quotes, or write \"')
+    return Rule(int(match[1]), parse_pattern(match[3]))
 
 
-def advance_subset(rules: dict[int, list[Step]], subset: Subset, byte: int) -> Subset:
+def read_rules(path: str) -> list[Rule]:
+    content = Path(path).read_bytes()
+    text = content.decode(json.detect_encoding(content), errors="replace")
+    rules = []
+    for line_number, line in enumerate(re.split(r"\r\n|\r|\n", text), start=1):
+        try:
+            if line.strip() and not line.lstrip().startswith("#"):
+                rules.append(parse_rule(line))
+        except (ValueError, re.error) as error:
+            sys.exit(f"{path}: line {line_number}: {error}")
+    return rules or sys.exit(f"{path}: file has no rule")
+
+
+def close_subset(rules: list[Rule], subset: Subset) -> Subset:
+    closure = set(subset)
+    for rule_index, step_index in subset:
+        for _, quantifier in rules[rule_index].steps[step_index:]:
+            if not quantifier:
+                break
+            step_index += 1
+            closure.add((rule_index, step_index))
+    return frozenset(closure)
+
+
+def advance_subset(rules: list[Rule], subset: Subset, byte: int) -> Subset:
     return close_subset(rules, frozenset(
-        (rule_id, index + (rules[rule_id][index][1] != b"*")) for rule_id, index in subset
-        if index < len(rules[rule_id]) and byte in rules[rule_id][index][0]))
+        (rule_index, step_index + (quantifier != "*")) for rule_index, step_index in subset
+        for members, quantifier in rules[rule_index].steps[step_index:step_index + 1] if byte in members))
 
 
-def write_shards(rules: dict[int, list[Step]], class_bytes: list[int], directory: Path) -> None:
+def write_shards(rules: list[Rule], class_bytes: list[int], directory: Path) -> None:
     """A state's ID is `worker << 40 | index`. A transition lies at the owner of its target, and none leads to
     the empty subset."""
-    subsets = [close_subset(rules, frozenset((rule_id, 0) for rule_id in rules))]
+    subsets = [close_subset(rules, frozenset((rule_index, 0) for rule_index in range(len(rules))))]
     ids = {subsets[0]: 0}
     matches: list[list[bytes]] = [[] for _ in range(SHARD_COUNT)]
     transitions: list[list[bytes]] = [[] for _ in range(SHARD_COUNT)]
     for subset in subsets:
+        rule_ids = {rules[rule_index].rule_id for rule_index, step_index in subset
+                    if step_index == len(rules[rule_index].steps)}
         matches[ids[subset] >> 40] += [struct.pack("<QI", ids[subset], rule_id)
-                                       for rule_id, index in sorted(subset) if index == len(rules[rule_id])]
+                                       for rule_id in sorted(rule_ids)]
         for symbol, byte in enumerate(class_bytes):
             if not (target := advance_subset(rules, subset, byte)):
                 continue
@@ -65,10 +118,8 @@ def write_shards(rules: dict[int, list[Step]], class_bytes: list[int], directory
 
 
 def main(rules_path: str, directory: str) -> None:
-    lines = [line.split(b" ", 1) for line in Path(rules_path).read_bytes().splitlines() if line]
-    rules = {int(rule_id): parse_pattern(pattern) for rule_id, pattern in lines}
-    signatures = [[byte in members for steps in rules.values() for members, _ in steps]
-                  for byte in range(256)]
+    rules = read_rules(rules_path)
+    signatures = [[byte in members for rule in rules for members, _ in rule.steps] for byte in range(256)]
     first_bytes = [signatures.index(signature) for signature in signatures]
     class_bytes = sorted(set(first_bytes))
     write_shards(rules, class_bytes, Path(directory, "shards"))
