@@ -27,6 +27,11 @@ using enum HostsColumn;
 
 constexpr std::string_view kRemedy = "begin the file with the header host,zone, or give the host a port";
 
+constexpr std::uint16_t kMinUnprivilegedPort = 1024;
+
+/// An MPI hosts file may have 80 slots too, so that port needs a column.
+bool is_likely_port(std::uint16_t number) { return number == 443 || number >= kMinUnprivilegedPort; }
+
 bool has_digit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
 
 std::string remove_digits(std::string text) {
@@ -65,11 +70,21 @@ HostEntry parse_entry_syntax(const std::string& text) {
   return entry;
 }
 
+/// For a port that no header declares. MPI writes HOST:SLOT_COUNT, and a list for ssh has HOST:22.
+void reject_doubtful_port(const HostEntry& entry) {
+  const std::uint16_t port = entry.api_port.value_or(kMinUnprivilegedPort);
+  if (is_likely_port(port)) return;
+  throw InvalidInputError(
+      fmt::format("port {0} may be a slot count or the port of another service; remove :{0}, or if the node "
+                  "is to listen on it, use a hosts file with the columns host,port",
+                  port));
+}
+
 /// For a second field that no header declares to be the zone.
 void reject_doubtful_zone(const HostEntry& entry) {
   if (entry.api_port) return;
   const std::uint16_t number = parse_number<std::uint16_t>(entry.zone).value_or(0);
-  if (number == 80 || number == 443 || number >= 1024) {
+  if (number == 80 || is_likely_port(number)) {
     throw InvalidInputError(
         fmt::format("zone {} may be a port, expected HOST:PORT; if it is a zone, {}", entry.zone, kRemedy));
   }
@@ -133,8 +148,11 @@ class HostsReader {
     }
     const std::string text = is_plain ? absl::StrJoin(words, " ") : join_cells();
     const bool has_zone_column = std::ranges::count(columns_, kZone) > 0;
-    add_entry(
-        parse_at_line([&] { return has_zone_column ? parse_entry_syntax(text) : parse_host_entry(text); }));
+    add_entry(parse_at_line([&] {
+      HostEntry entry = has_zone_column ? parse_entry_syntax(text) : parse_host_entry(text);
+      if (std::ranges::count(columns_, kPort) == 0) reject_doubtful_port(entry);
+      return entry;
+    }));
     if (entries_.size() == 1) first_line_ = {line, reader_.get_line_number()};
   }
 
@@ -219,8 +237,10 @@ class HostsReader {
       cells[column] = cell;
     }
     if (cells[kHost].empty()) reader_.reject_line("host column is empty");
-    return cells[kHost] + (cells[kPort].empty() ? "" : ":") + cells[kPort] +
-           (cells[kZone].empty() ? "" : " ") + cells[kZone];
+    if (!is_null(cells[kPort]))
+      cells[kHost] +=
+          fmt::format(":{}", cell_parser_.parse_integer(reader_, cells[kPort], "port", UINT16_MAX));
+    return cells[kHost] + (cells[kZone].empty() ? "" : " ") + cells[kZone];
   }
 
   void add_entry(const HostEntry& entry) {
@@ -256,6 +276,7 @@ class HostsReader {
 
   std::string path_;
   LineReader reader_;
+  CellParser cell_parser_;
   std::vector<HostEntry> entries_;
 
   // The header, if there is one.

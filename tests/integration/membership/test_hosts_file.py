@@ -40,6 +40,8 @@ def read_nodes(directory):
     "host zone notes\ndb-1 east spare since May\ndb-2 west\n",
     ",host,zone\n0,db-1,east\n1,db-2,west\n",
     "host,zone,port\ndb-1,east,7400\ndb-2,west,\n",
+    "host,zone,port\ndb-1,east,7400.0\ndb-2,west,NaN\n",
+    "host;zone;port\ndb-1;east;7400,00\ndb-2;west;NULL\n",
 ])
 def test_variants_equal_clean_file(initialize, tmp_path, text):
     initialize(text)
@@ -50,6 +52,8 @@ def test_variants_equal_clean_file(initialize, tmp_path, text):
     ("hostname\ndb-1\n", [("db-1", 7400, "")]),
     ("IP Address\n192.0.2.7\n", [("192.0.2.7", 7400, "")]),
     ("host,port\ndb-1,8100\n", [("db-1", 8100, "")]),
+    ("host,port\ndb-1,80\n", [("db-1", 80, "")]),
+    ("db-1:443\n", [("db-1", 443, "")]),
     ("host,rack\ndb-1,8100\n", [("db-1", 7400, "8100")]),
     ("host,zone,notes\ndb-1,,spare\n", [("db-1", 7400, "")]),
     ("db-1 1\ndb-2 22\n", [("db-1", 7400, "1"), ("db-2", 7400, "22")]),
@@ -99,6 +103,9 @@ def test_unambiguous_file_is_accepted(initialize, tmp_path, text, expected):
     ("zone,host\neast,db-1,db-2\n", 'line 2: column 3 has the value "db-2" but no name'),
     ("notes,host\n#4,db-1\n", "line 2: line may be a comment or a node"),
     ("host,port\ndb-1:8100,8200\n", "line 2: "),
+    ("host,port\ndb-1,7.400\n", 'line 2: port is "7.400"'),
+    ("db-1:8\n", "line 1: port 8 may be a slot count"),
+    ("host,zone\ndb-1:22,east\n", "line 2: port 22 may be a slot count or the port of another service"),
 ])
 def test_doubtful_file_is_refused(initialize, tmp_path, text, message):
     assert message in initialize(text, exit_code=2).stderr
