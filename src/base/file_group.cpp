@@ -7,6 +7,8 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <list>
+#include <set>
 
 #include "base/serialization.h"
 #include "base/symbolic_links.h"
@@ -54,6 +56,7 @@ struct Replacement {
   std::unique_ptr<AtomicFile> placeholder;  ///< Null for a derived file.
   fs::path placeholder_content;
   bool is_invalidated = false;
+  bool is_unchanged = false;  ///< Both contents are equal, so `path` is valid with either main file.
 };
 
 /// Renames `content` to `path`, or removes `path` if `content` is empty.
@@ -63,6 +66,14 @@ void install_content(const fs::path& content, const fs::path& path) {
   } else if (rename(content.c_str(), path.c_str()) != 0) {
     throw_file_error("create", path);
   }
+}
+
+/// False if `path` is absent or unreadable.
+bool have_equal_content(const fs::path& path, const fs::path& other_path) {
+  using Iterator = std::istreambuf_iterator<char>;
+  std::ifstream file(path);
+  std::ifstream other_file(other_path);
+  return file && std::equal(Iterator(file), Iterator(), Iterator(other_file), Iterator());
 }
 
 /// Returns zeros for an absent file.
@@ -127,7 +138,11 @@ class GroupCommit {
     replacement.placeholder_content = replacement.placeholder->stage_file();
   }
 
-  void prepare_derived_file(AtomicFile& file) { add_replacement(file.get_path(), &file); }
+  /// Other groups may share a table, so it must not vanish while it is replaced by an equal one.
+  void prepare_derived_file(AtomicFile& file, bool is_table) {
+    Replacement& replacement = add_replacement(file.get_path(), &file);
+    replacement.is_unchanged = is_table && have_equal_content(replacement.path, replacement.new_content);
+  }
 
   void replace_files(AtomicFile& main_file, const fs::path& main_content) {
     const bool is_file = main_file.get_path() != kStandardStreamPath;
@@ -157,6 +172,7 @@ class GroupCommit {
   }
 
   static void invalidate_file(Replacement& replacement) {
+    if (replacement.is_unchanged) return;
     if (replacement.placeholder) {
       install_content(replacement.placeholder_content, replacement.path);
     } else if (!replacement.old_content.empty()) {
@@ -193,7 +209,7 @@ void commit_file_group(FileGroup group) {
   const auto& [state_map, label_table, byte_classes, report] = group.derived_files;
   const auto is_streamed = [](const auto& file) { return file && file->get_path() == kStandardStreamPath; };
   std::vector<AtomicFile*> derived_files;
-  std::optional<GroupLock> lock;
+  std::set<fs::path> lock_keys;  // All processes lock in this order.
   fs::path main_content;
   struct stat old_main {};
   struct stat new_main {};
@@ -201,20 +217,26 @@ void commit_file_group(FileGroup group) {
     if (file == nullptr || is_streamed(file)) continue;
     file->sync_to_disk();  // A kill during the long syncs leaves no named temporary file.
     derived_files.push_back(file);
+    lock_keys.insert(file->get_path());
   }
   for (AtomicFile* file : {state_map.get(), label_table.get(), byte_classes.get()}) {
     if (is_streamed(file)) file->commit_file();  // If its reader fails, no file has changed.
   }
-  if (group.main_file->get_path() != kStandardStreamPath) {
+  const bool is_main_file_streamed = is_streamed(group.main_file);
+  if (!is_main_file_streamed) {
     main_content = group.main_file->stage_file();
     new_main = read_status(main_content);
-    lock.emplace(group.lock_key);
+    lock_keys.insert(group.lock_key);
+  }
+  const std::list<GroupLock> locks(lock_keys.begin(), lock_keys.end());
+  if (!is_main_file_streamed) {
     old_main = read_status(group.main_file->get_path());
     if (group.add_sidecars) group.add_sidecars(group);
   }
   GroupCommit commit;
   for (const SidecarFile& sidecar : group.sidecars) commit.prepare_sidecar(sidecar, old_main, new_main);
-  for (AtomicFile* file : derived_files) commit.prepare_derived_file(*file);
+  for (AtomicFile* file : derived_files)
+    commit.prepare_derived_file(*file, file == label_table.get() || file == byte_classes.get());
   commit.replace_files(*group.main_file, main_content);
   if (is_streamed(report)) report->commit_file();
 }
