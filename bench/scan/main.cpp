@@ -62,7 +62,7 @@ std::pair<double, std::size_t> time_scan(std::span<const std::byte> packets, con
 int main(int argument_count, char** arguments) try {
   if (argument_count != 2) throw std::invalid_argument("usage: scan-benchmark AUTOMATON.dfz");
   const dfamin::Table table = dfamin::read_table_files({arguments[1]});
-  const dfamin::CompactAutomaton automaton({arguments[1]});
+  const dfamin::CompactAutomaton automaton({arguments[1]}, {.are_symbols_bytes = true});
   dfamin::CompactScanner scanner(automaton);
   fmt::print("{:.1f} bytes a state",
              static_cast<double>(std::filesystem::file_size(arguments[1])) / table.shape.state_count);

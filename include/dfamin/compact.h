@@ -11,6 +11,12 @@
 namespace dfamin {
 inline namespace abi1 {
 
+struct CompactSettings {
+  /// If the files have no byte classes, each byte of a payload is the symbol of that number. With 256 symbols
+  /// that is the default.
+  bool are_symbols_bytes = false;
+};
+
 /// Maps its files into memory, so replace a file by renaming another onto it, and never write to it. Each
 /// page is checked before its first use. All functions throw InputError for a damaged file or an argument out
 /// of range, and may be called concurrently.
@@ -18,6 +24,7 @@ class CompactAutomaton {
  public:
   /// `paths` are all the files of one automaton, or directories of them.
   explicit CompactAutomaton(const std::vector<std::filesystem::path>& paths);
+  CompactAutomaton(const std::vector<std::filesystem::path>& paths, const CompactSettings& settings);
   CompactAutomaton(CompactAutomaton&&) noexcept;
   CompactAutomaton& operator=(CompactAutomaton&&) noexcept;
   ~CompactAutomaton();
@@ -45,11 +52,12 @@ class CompactScanner {
   /// Receives the number of bytes that have been read, and the ascending rules of the state after them.
   using MatchVisitor = std::function<void(std::size_t byte_count, std::span<const std::uint32_t> rule_ids)>;
 
-  /// `automaton` must outlast the scanner. Throws InputError unless its files have a label table.
+  /// `automaton` must outlast the scanner. Throws InputError unless its files have a label table, and byte
+  /// classes or symbols that are bytes.
   explicit CompactScanner(const CompactAutomaton& automaton);
 
   /// Returns the state after `payload`, and calls `visit` after each byte that leads to a state with a rule.
-  /// Without byte classes in the files, each byte is a symbol. Throws InputError for a byte that has none.
+  /// Throws InputError for a byte that has no symbol.
   std::uint64_t scan_payload(std::uint64_t state, std::span<const std::byte> payload,
                              const MatchVisitor& visit);
 

@@ -23,7 +23,6 @@ void run_convert(const ConvertOptions& options) {
   const Shape shape = input.parts[0].shape;
   TextOptions text = make_output_options(input, options.text);
   text.must_keep_states = true;
-  validate_output_paths(options.paths, text, input.files);
   DerivedFiles derived_files = prepare_output_tables(input, options.tables, options.paths, text);
   AutomatonWriter writer(options.paths.output, shape, {0, shape.state_count}, options.thread_count, text);
   std::uint64_t digest = digest_shape(shape);

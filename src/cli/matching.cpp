@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <variant>
 
+#include "automaton/byte_mapping.h"
 #include "base/machine.h"
 #include "base/ordered_pipeline.h"
 #include "base/units.h"
@@ -25,6 +26,7 @@ struct MatcherOptions {
   TextOptions text;
   TablePaths tables;
   bool are_labels_rule_ids = false;
+  bool are_symbols_bytes = false;
   unsigned thread_count = 1;
   bool is_json = false;
 };
@@ -50,6 +52,8 @@ void add_matcher_options(CLI::App& command, const std::string& owner, MatcherOpt
   add_table_options(command, options.tables, "for " + owner);
   command.add_flag("--labels-are-rule-ids", options.are_labels_rule_ids,
                    "Without a label table, take each nonzero label as a rule ID");
+  command.add_flag("--symbols-are-bytes", options.are_symbols_bytes,
+                   "Without byte classes, take each byte as the symbol of that number");
   add_text_options(command, options.text);
   add_thread_option(command, options.thread_count);
   command.add_flag("--json", options.is_json, "Print the report as JSON");
@@ -73,19 +77,20 @@ bool has_own_rules(const Input& input) {
   return input.shards || (input.mapped && input.mapped->get_tables().label_table);
 }
 
-std::unique_ptr<Matcher> load_matcher(Input input, const TablePaths& paths, const MatcherOptions& options) {
+std::unique_ptr<Matcher> load_matcher(Input& input, const TablePaths& paths, const MatcherOptions& options) {
   auto [label_table, byte_classes] = read_input_tables(input, paths);
   if (!label_table && !options.are_labels_rule_ids) {
     throw InvalidInputError(fmt::format(
         "{}: automaton has labels but no rule IDs; add --label-table FILE or --labels-are-rule-ids",
         input.files[0]));
   }
-  if (!byte_classes && (input.is_att() || !input.symbol_names.empty())) {
-    throw InvalidInputError(fmt::format(
-        "{}: symbols of AT&T text or with names are not numbered by byte; add --byte-classes FILE",
-        input.files[0]));
-  }
-  const ByteClasses classes = byte_classes.value_or(make_identity_classes(input.get_symbol_count()));
+  const ByteClasses classes = select_byte_classes(
+      byte_classes,
+      {input.get_symbol_count(), !input.symbol_names.empty(), input.is_att(), options.are_symbols_bytes},
+      input.files[0],
+      input.is_att()
+          ? "add --byte-classes FILE"
+          : "add --byte-classes FILE, or --symbols-are-bytes if each byte is the symbol of that number");
   if (input.mapped)
     return make_mapped_matcher(input.mapped, std::move(label_table), paths.label_table, classes);
   return make_table_matcher(take_automaton(input, options.thread_count), std::move(label_table),
@@ -98,7 +103,7 @@ void run_payloads(const RunOptions& options) {
   require_one_standard_input(paths);
   Input input = open_automaton({options.automaton}, options.text, options.thread_count);
   require_used_table(options.tables.label_table, !has_own_rules(input));
-  const std::unique_ptr matcher = load_matcher(std::move(input), options.tables, options);
+  const std::unique_ptr matcher = load_matcher(input, options.tables, options);
 
   std::vector<std::vector<RuleId>> results;
   OrderedPipeline<std::monostate, std::vector<RuleId>> pipeline(
@@ -142,8 +147,12 @@ void run_diff(const DiffOptions& options) {
                               options.tables.byte_classes});
   bool uses_common_table = false;
   std::uint64_t table_bytes = 0;
-  const auto load_side = [&](const DiffSide& side) {
-    Input input = open_automaton({side.automaton}, options.text, options.thread_count);
+  Input old_input = open_automaton({old_path}, options.text, options.thread_count);
+  Input new_input = open_automaton({new_path}, options.text, options.thread_count);
+  if (!options.tables.byte_classes.empty() && old_tables.byte_classes.empty() &&
+      new_tables.byte_classes.empty())
+    require_common_numbering(old_input, new_input, options.tables.byte_classes, options.text.dialect);
+  const auto load_side = [&](const DiffSide& side, Input& input) {
     TablePaths tables = side.tables;
     require_used_table(tables.label_table, !has_own_rules(input));
     if (tables.byte_classes.empty()) tables.byte_classes = options.tables.byte_classes;
@@ -161,10 +170,10 @@ void run_diff(const DiffOptions& options) {
                       side.automaton, format_bytes(static_cast<double>(table_bytes)),
                       format_bytes(static_cast<double>(get_available_memory_bytes()))));
     }
-    return load_matcher(std::move(input), tables, options);
+    return load_matcher(input, tables, options);
   };
-  const std::unique_ptr old_matcher = load_side(options.old_side);
-  const std::unique_ptr new_matcher = load_side(options.new_side);
+  const std::unique_ptr old_matcher = load_side(options.old_side, old_input);
+  const std::unique_ptr new_matcher = load_side(options.new_side, new_input);
   require_used_table(options.tables.label_table, uses_common_table);
 
   // A quarter is left to the system and to other processes.

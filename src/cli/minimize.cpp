@@ -96,9 +96,8 @@ void run_minimize(const MinimizeOptions& options) {
   Input input = open_automaton(options.inputs, options.text, options.thread_count);
   require_engine_memory(input.parts[0]);
   TextOptions text = make_output_options(input, options.text);
-  validate_output_paths(options.paths, text, input.files);
-  validate_state_map(options.paths, text, input.parts[0].shape.start_state);
   DerivedFiles derived_files = prepare_output_tables(input, options.tables, options.paths, text);
+  validate_state_map(options.paths, text, input.parts[0].shape.start_state);
   const unsigned thread_count = choose_thread_count(input.parts[0].shape, options.thread_count);
   MemoryStore store;
   const StoredInput stored =

@@ -4,10 +4,32 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <set>
 
+#include "automaton/byte_mapping.h"
+#include "interchange/line_reader.h"
 #include "interchange/rule_tables.h"
+#include "interchange/symbol_table.h"
 
 namespace dfamin {
+namespace {
+
+void warn_of_unmapped_symbols(const std::string& path, const ByteClasses& classes,
+                              std::uint32_t symbol_count) {
+  std::set symbols(classes.begin(), classes.end());
+  symbols.erase(std::nullopt);
+  if (symbols.size() == symbol_count) return;
+  spdlog::warn("{}: {} of the {} symbols have no byte; the table may be that of another automaton", path,
+               symbol_count - symbols.size(), symbol_count);
+}
+
+/// Symbols without names have those that AT&T text gives them.
+SymbolNames get_decoded_names(const Input& input, AttDialect dialect) {
+  if (input.symbol_names.empty()) return make_numeral_names(input.get_symbol_count());
+  return decode_symbol_names(input.symbol_names, dialect);
+}
+
+}  // namespace
 
 RuleTables read_rule_tables(const TablePaths& paths, std::uint32_t symbol_count, bool has_shards) {
   if (has_shards && !paths.label_table.empty())
@@ -40,8 +62,19 @@ void add_table_conversion_options(CLI::App& command, TablePaths& tables, OutputP
 }
 
 RuleTables read_input_tables(const Input& input, const TablePaths& paths) {
+  if (input.renumbered_symbol && !paths.byte_classes.empty()) {
+    throw InvalidInputError(fmt::format(
+        "{0}: byte classes are ambiguous, because {1} lacks symbols of the table beside it, and so gives "
+        "symbol "
+        "{2} another number; if {0} has the numbers of that table, add --symbol-table {3}, and otherwise "
+        "remove the table",
+        paths.byte_classes, input.files[0], quote_text(*input.renumbered_symbol),
+        get_symbol_table_path(input.files[0])));
+  }
   RuleTables tables =
       read_rule_tables(paths, input.get_symbol_count(), input.shards || !input.shard_files.empty());
+  if (tables.byte_classes && !input.is_att())
+    warn_of_unmapped_symbols(paths.byte_classes, *tables.byte_classes, input.get_symbol_count());
   if (input.shards) tables.label_table = input.shards->label_table;
   if (!input.mapped) return tables;
   const auto& [label_table, byte_classes] = input.mapped->get_tables();
@@ -56,8 +89,37 @@ RuleTables read_input_tables(const Input& input, const TablePaths& paths) {
   return tables;
 }
 
+void require_common_numbering(const Input& left, const Input& right, const std::string& path,
+                              AttDialect dialect) {
+  const auto reject_table = [&](const std::string& reason) {
+    throw InvalidInputError(fmt::format(
+        "{}: one table of byte classes cannot fit both automata, because {}; give each its own, with "
+        "--old-byte-classes and --new-byte-classes, or number both by one --symbol-table",
+        path, reason));
+  };
+  const SymbolNames left_names = get_decoded_names(left, dialect);
+  const SymbolNames right_names = get_decoded_names(right, dialect);
+  const auto [left_name, right_name] = std::ranges::mismatch(left_names, right_names);
+  if (left_name != left_names.end() && right_name != right_names.end()) {
+    const auto describe_name = [](const Input& input, const std::string& name) {
+      return fmt::format("{} in {}", input.symbol_names.empty() ? "unnamed" : quote_text(name),
+                         input.files[0]);
+    };
+    reject_table(fmt::format("symbol {} is {} and {}", left_name - left_names.begin(),
+                             describe_name(left, *left_name), describe_name(right, *right_name)));
+  }
+  // AT&T text ends its alphabet with the last symbol that has an arc.
+  const Input& smaller = left_names.size() < right_names.size() ? left : right;
+  if (left_names.size() != right_names.size() && !smaller.is_att() && smaller.symbol_names.empty())
+    reject_table(fmt::format("they have {} and {} symbols", left_names.size(), right_names.size()));
+}
+
 DerivedFiles prepare_output_tables(const Input& input, const TablePaths& tables, const OutputPaths& paths,
                                    TextOptions& text) {
+  for (const std::string& path : {tables.label_table, tables.byte_classes}) {
+    if (!path.empty() && path != kStandardStreamPath) text.protected_files.emplace_back(path);
+  }
+  validate_output_paths(paths, text, input.files);
   const bool is_compact = has_compact_extension(paths.output);
   if (!is_compact && !tables.is_empty())
     throw InvalidInputError(
@@ -89,18 +151,20 @@ DerivedFiles prepare_output_tables(const Input& input, const TablePaths& tables,
         "--output-byte-classes FILE",
         paths.output);
   }
-  if (is_compact) text.attachments.tables = std::move(rules);
+  text.attachments.tables = std::move(rules);
   require_byte_classes(paths.output, text);
   return files;
 }
 
 void require_byte_classes(const std::string& output_path, const TextOptions& text) {
   const auto& [label_table, byte_classes] = text.attachments.tables;
-  if (!label_table || byte_classes || (!text.has_att_input && text.symbol_names.empty())) return;
-  throw InvalidInputError(fmt::format(
-      "{}: symbols of AT&T text or with names are not numbered by byte, so a .dfz file with rule IDs "
-      "needs --byte-classes; for a job without those, download a .dfa file and convert it",
-      output_path));
+  const Alphabet alphabet{.has_names = !text.symbol_names.empty(), .is_from_att = text.has_att_input};
+  if (!has_compact_extension(output_path) || !label_table || (!alphabet.has_names && !alphabet.is_from_att))
+    return;
+  select_byte_classes(
+      byte_classes, alphabet, output_path,
+      "a .dfz file with rule IDs needs --byte-classes; for a job without those, download a .dfa "
+      "file, and convert it with that option");
 }
 
 void require_known_labels(const TablePaths& paths, const RuleTables& tables, StateNumber first_state,

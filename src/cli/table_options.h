@@ -25,11 +25,16 @@ void add_table_conversion_options(CLI::App& command, TablePaths& tables, OutputP
 /// Reads the tables of `paths` for an input of `symbol_count` symbols. Shard files take no label table.
 RuleTables read_rule_tables(const TablePaths& paths, std::uint32_t symbol_count, bool has_shards);
 
-/// Returns the tables that are part of `input`, and those of `paths`.
+/// Returns the tables that are part of `input`, and those of `paths`. Refuses byte classes if the numbering
+/// of the symbols is ambiguous.
 RuleTables read_input_tables(const Input& input, const TablePaths& paths);
 
-/// Attaches the tables to `text` for a .dfz output, and returns the files that `paths` has for them. Warns of
-/// a table that no file keeps.
+/// Throws unless one table of byte classes, the file `path`, can number the symbols of both inputs.
+void require_common_numbering(const Input& left, const Input& right, const std::string& path,
+                              AttDialect dialect);
+
+/// Validates `paths`, attaches the tables to `text`, and returns the files that `paths` has for them. Warns
+/// of a table that no file keeps.
 DerivedFiles prepare_output_tables(const Input& input, const TablePaths& tables, const OutputPaths& paths,
                                    TextOptions& text);
 

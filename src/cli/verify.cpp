@@ -1,8 +1,10 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "automaton/byte_mapping.h"
 #include "cli/local_commands.h"
 #include "cli/table_options.h"
 #include "engine/result_check.h"
@@ -17,6 +19,7 @@ namespace {
 
 struct VerifyOptions : InputOptions {
   std::vector<std::string> outputs;
+  TablePaths tables;
 };
 
 /// Returns `word` as it is spelled in the files of `input`.
@@ -87,13 +90,29 @@ Input open_output(const VerifyOptions& options, const Input& input) {
   return output;
 }
 
+/// Returns the tables that the .dfz `output` must have, and warns of any other that it has.
+RuleTables read_expected_tables(const Input& input, const Input& output, const TablePaths& paths) {
+  RuleTables expected = read_input_tables(input, paths);
+  const RuleTables& actual = output.mapped->get_tables();
+  if (!expected.byte_classes && actual.byte_classes && input.mapped &&
+      has_byte_symbols({input.get_symbol_count(), !input.symbol_names.empty()}))
+    expected.byte_classes = make_identity_classes(input.get_symbol_count());
+  if (actual.label_table && !expected.label_table)
+    spdlog::warn("{}: its label table is not checked without --label-table", output.files[0]);
+  if (actual.byte_classes && !expected.byte_classes)
+    spdlog::warn("{}: its byte classes are not checked without --byte-classes", output.files[0]);
+  return expected;
+}
+
 /// Compares the tables of a .dfz `output`, whose states have `labels`, with those that the input has.
 std::optional<ResultFault> find_table_fault(const RuleTables& expected, const Input& output,
                                             std::span<const Label> labels) {
   if (!output.mapped) return std::nullopt;
   const RuleTables& actual = output.mapped->get_tables();
   for (const Label label : labels) {
-    if (!expected.label_table || !actual.label_table) break;
+    if (!expected.label_table) break;
+    if (!actual.label_table)
+      return ResultFault{"label_table", "output does not have the label table of the input"};
     const std::span expected_rules = expected.label_table->find_rules(label);
     const std::span rules = actual.label_table->find_rules(label);
     if (std::ranges::equal(rules, expected_rules)) continue;
@@ -109,7 +128,13 @@ std::optional<ResultFault> find_table_fault(const RuleTables& expected, const In
 void run_verify(const VerifyOptions& options) {
   Input input = open_automaton(options.inputs, options.text, options.thread_count);
   Input output = open_output(options, input);
-  const RuleTables tables = output.mapped ? read_input_tables(input, {}) : RuleTables();
+  if (!output.mapped && !options.tables.is_empty()) {
+    throw InvalidInputError(
+        fmt::format("{}: only a .dfz output has tables to compare with --label-table and --byte-classes",
+                    output.files[0]));
+  }
+  const RuleTables tables =
+      output.mapped ? read_expected_tables(input, output, options.tables) : RuleTables();
   Automaton original = take_automaton(input, options.thread_count);
   Automaton result = take_automaton(output, options.thread_count);
   // The tools that write AT&T text, and this program too, renumber its states.
@@ -140,6 +165,7 @@ void add_verify_command(CLI::App& app) {
   add_input_options(*command, *options, "--input");
   command->add_option("--output", options->outputs, "Files of the result, or directories of them")
       ->required();
+  add_table_options(*command, options->tables, "that a .dfz output must have");
   command->callback([options] { run_verify(*options); });
 }
 

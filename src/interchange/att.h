@@ -13,6 +13,8 @@ struct AttAcceptor {
   Automaton automaton;  ///< Has a sink for the transitions that the file omits.
   SymbolNames symbol_names;
   StateId file_state_count = 0;
+  /// A symbol that the sidecar table numbers differently, although that table has all symbols of the file.
+  std::optional<std::string> renumbered_symbol;
 };
 
 /// An arc has a symbol that TextOptions::symbol_names lacks.

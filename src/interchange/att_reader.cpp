@@ -62,7 +62,10 @@ class AttReader {
     if (!starts_on_first_line(options_.dialect)) expand_wildcard();
     complete_rows();
     const Shape shape{static_cast<StateId>(rows_.get_row_count()), rows_.symbol_count, start_state_};
-    AttAcceptor acceptor{{shape, std::move(rows_)}, std::move(symbol_names_), state_count_};
+    AttAcceptor acceptor{{shape, std::move(rows_)},
+                         std::move(symbol_names_),
+                         state_count_,
+                         find_renumbered_symbol(sidecar_table.symbol_names)};
     validate_start_state(acceptor.automaton);
     return acceptor;
   }
@@ -92,6 +95,19 @@ class AttReader {
         !std::ranges::all_of(tokens_, is_numeral, &Token::text))
       return;
     if (spellings.empty()) symbol_names_ = std::move(names);
+  }
+
+  std::optional<std::string> find_renumbered_symbol(const SymbolNames& table_names) const {
+    std::map<std::string, std::uint32_t> symbols;
+    for (std::uint32_t symbol = 0; const std::string& name : table_names)
+      symbols.emplace(decode_name(name), symbol++);
+    std::optional<std::string> renumbered_symbol;
+    for (const Token& token : tokens_) {
+      const auto entry = symbols.find(decode_name(token.text));
+      if (entry == symbols.end()) return std::nullopt;
+      if (entry->second != token.symbol) renumbered_symbol = token.text;
+    }
+    return renumbered_symbol;
   }
 
   void scan_file() {

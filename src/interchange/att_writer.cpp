@@ -74,6 +74,8 @@ class AttWriter {
   }
 
   bool can_omit_sink() const {
+    // Byte classes apply only to the present numbering of the symbols.
+    if (options_.attachments.tables.byte_classes && !has_arcs_for_alphabet()) return false;
     if (shape_.state_count == 1)
       return !options_.must_keep_states || (shape_.symbol_count == 1 && options_.symbol_names.empty());
     if (!has_line(shape_.start_state)) return false;

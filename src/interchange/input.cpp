@@ -9,6 +9,7 @@
 #include "interchange/att_sidecar.h"
 #include "interchange/csv.h"
 #include "interchange/input_files.h"
+#include "interchange/line_reader.h"
 #include "interchange/sidecar_search.h"
 #include "interchange/start_state.h"
 #include "interchange/symbol_table.h"
@@ -44,6 +45,36 @@ void read_sidecar_names(Input& input, AttDialect dialect) {
                         first_table_path));
       }
       input.protected_files.push_back(table.protected_files[0]);
+    }
+  }
+}
+
+/// Returns the decoded names of each table beside `path`, or nothing if those are invalid or ambiguous.
+std::map<std::string, SymbolNames> read_usable_tables(const std::string& path, AttDialect dialect) try {
+  std::map<std::string, SymbolNames> tables;
+  for (const std::string& table_path : find_sidecars(path, SidecarKind::kSymbolTable))
+    tables[table_path] = decode_symbol_names(read_symbol_table(table_path, dialect).symbol_names, dialect);
+  return tables;
+} catch (const InvalidInputError&) {
+  return {};
+}
+
+/// The names of `input` come from an option, which may rename the symbols of its files, but not exchange
+/// them.
+void reject_moved_names(const Input& input, AttDialect dialect) {
+  const SymbolNames names = decode_symbol_names(input.symbol_names, dialect);
+  for (const std::string& path : input.files) {
+    for (const auto& [table_path, stored_names] : read_usable_tables(path, dialect)) {
+      for (std::size_t symbol = 0; symbol < stored_names.size(); ++symbol) {
+        if (symbol < names.size() && names[symbol] == stored_names[symbol]) continue;
+        const auto name = std::ranges::find(names, stored_names[symbol]);
+        if (name == names.end()) continue;
+        throw InvalidInputError(
+            fmt::format("{}: {} is symbol {} of {}, but --symbol-table makes it symbol {}; omit the option, "
+                        "or remove this "
+                        "table if it is outdated",
+                        table_path, quote_text(*name), symbol, path, name - names.begin()));
+      }
     }
   }
 }
@@ -89,6 +120,7 @@ Input open_files(std::span<const std::string> paths, const TextOptions& options,
     input.parts = {make_memory_part(files[0], std::move(acceptor.automaton))};
     input.symbol_names = std::move(acceptor.symbol_names);
     input.file_state_count = acceptor.file_state_count;
+    input.renumbered_symbol = std::move(acceptor.renumbered_symbol);
   } else if (format == InputFormat::kPart) {
     input.parts = open_parts(files);
     if (compact::are_compact_files(input.parts))
@@ -104,8 +136,12 @@ Input open_files(std::span<const std::string> paths, const TextOptions& options,
       throw InvalidInputError(fmt::format("{}: the list of input files changed while it was read", paths[0]));
   }
   if (!input.is_att()) {
-    if (input.symbol_names.empty()) read_sidecar_names(input, options.dialect);
     validate_name_count(input.symbol_names, {.symbol_count = input.get_symbol_count()});
+    if (input.symbol_names.empty()) {
+      read_sidecar_names(input, options.dialect);
+    } else {
+      reject_moved_names(input, options.dialect);
+    }
   }
   // Files that were read one after the other belong together only if all still exist.
   for (const InputFile& file : versions) file.require_unchanged();

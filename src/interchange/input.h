@@ -16,7 +16,8 @@ struct Input {
   std::vector<ShardFile> shard_files;                      ///< From open_input, which then returns no part.
   std::shared_ptr<const compact::MappedAutomaton> mapped;  ///< Of .dfz files.
   std::vector<std::string> files;
-  std::vector<InputFile> protected_files;  ///< Those of the options, and the implicit inputs.
+  std::vector<InputFile> protected_files;        ///< Those of the options, and the implicit inputs.
+  std::optional<std::string> renumbered_symbol;  ///< As in AttAcceptor.
 
   std::uint32_t get_symbol_count() const {
     return parts.empty() ? shard_files[0].header.shape.symbol_count : parts[0].shape.symbol_count;

@@ -53,16 +53,22 @@ void validate_table_extension(const std::string& path, std::string_view name) {
   throw InvalidInputError(fmt::format("{}: {} must have the extension .csv or .csv.zst", path, name));
 }
 
-void reject_edge_list(const std::string& label_path) {
-  try {
-    if (!fs::is_regular_file(label_path) || !CsvParser::has_header(label_path) ||
-        CsvParser(InputFile(label_path)).is_label_file())
-      return;
-  } catch (const InvalidInputError&) {
-    return;
-  }
-  throw InvalidInputError(
-      fmt::format("{}: the labels of the output would replace this edge list", label_path));
+/// Returns what `path` has instead of the labels of states, if it is another table that dfamin reads.
+std::optional<std::string_view> find_other_table(const std::string& path) try {
+  if (!fs::is_regular_file(path)) return std::nullopt;
+  if (CsvParser::has_header(path))
+    return CsvParser(InputFile(path)).is_label_file() ? std::nullopt : std::optional("edge list");
+  if (CsvParser::has_header(path, CsvKind::kLabelTable)) return "label table";
+  if (CsvParser::has_header(path, CsvKind::kByteClasses)) return "table of byte classes";
+  return std::nullopt;
+} catch (const InvalidInputError&) {
+  return std::nullopt;
+}
+
+void reject_other_table(const std::string& label_path) {
+  if (const std::optional table = find_other_table(label_path))
+    throw InvalidInputError(
+        fmt::format("{}: the labels of the output would replace this {}", label_path, *table));
 }
 
 }  // namespace
@@ -113,7 +119,7 @@ void validate_output_paths(const OutputPaths& paths, const TextOptions& options,
       return is_input(get_label_path(path)) || options.is_protected(get_label_path(path));
     });
     add_file(get_label_path(output_paths.back()), LinkPolicy::kReplace, replaces_labels && !is_in_place);
-    for (const fs::path& path : output_paths) reject_edge_list(get_label_path(path));
+    for (const fs::path& path : output_paths) reject_other_table(get_label_path(path));
   }
   if (format != TextFormat::kDot && output_paths.back() != kStandardStreamPath) {
     const std::string table = get_symbol_table_path(output_paths.back());
@@ -125,6 +131,13 @@ void validate_output_paths(const OutputPaths& paths, const TextOptions& options,
   validate_state_map_extension(paths.state_map);
   if (!paths.label_table.empty()) validate_table_extension(paths.label_table, "a label table");
   if (!paths.byte_classes.empty()) validate_table_extension(paths.byte_classes, "a table of byte classes");
+  if (!paths.byte_classes.empty() && is_standard_output(paths.output) &&
+      !is_numbered_without_table(options.symbol_names, options.dialect)) {
+    throw InvalidInputError(
+        fmt::format("{}: standard output has no symbol table, so its reader would number the symbols unlike "
+                    "these byte classes; write the automaton to a file",
+                    paths.byte_classes));
+  }
   if (!paths.report.empty() && fs::path(paths.report).extension() != ".json")
     throw InvalidInputError(fmt::format("{}: a report must have the extension .json", paths.report));
 }

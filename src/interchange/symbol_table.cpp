@@ -44,10 +44,8 @@ std::optional<SymbolNames> remove_known_labels(const std::string& path, const Sy
   return missing_labels.empty() ? std::optional(SymbolNames(names.begin(), first_label)) : std::nullopt;
 }
 
-SymbolNames decode_symbol_names(SymbolNames names, AttDialect dialect) {
-  for (std::string& name : names) name = decode_symbol_name(name, dialect);
-  return names;
-}
+/// Orders the names that no table numbers.
+std::pair<std::size_t, std::string_view> get_sort_key(const std::string& name) { return {name.size(), name}; }
 
 }  // namespace
 
@@ -81,6 +79,11 @@ std::string decode_symbol_name(std::string_view name, AttDialect dialect) {
   const char* colon = dialect == AttDialect::kHfst || dialect == AttDialect::kPortable ? ":" : "@_COLON_@";
   return absl::StrReplaceAll(std::string(name),
                              {{"@_SPACE_@", " "}, {"@_TAB_@", "\t"}, {"@_COLON_@", colon}});
+}
+
+SymbolNames decode_symbol_names(SymbolNames names, AttDialect dialect) {
+  for (std::string& name : names) name = decode_symbol_name(name, dialect);
+  return names;
 }
 
 std::string encode_symbol_name(std::string_view name, AttDialect dialect) {
@@ -194,14 +197,19 @@ bool has_symbol_names(const std::string& path, const SymbolNames& names, AttDial
                              decode_symbol_names(read_symbol_table(path, dialect).symbol_names, dialect);
 }
 
+bool is_numbered_without_table(const SymbolNames& names, AttDialect dialect) {
+  if (!starts_at_state_zero(dialect) && std::ranges::all_of(names, is_numeral))
+    return names == make_numeral_names(names.size());
+  return std::ranges::is_sorted(decode_symbol_names(names, dialect), {}, get_sort_key) &&
+         std::ranges::none_of(names,
+                              [](const std::string& name) { return name.starts_with(kUnusedNamePrefix); });
+}
+
 bool covers_symbol_names(const std::string& path, const SymbolNames& names, AttDialect dialect) {
   const std::optional symbol_names = remove_known_labels(path, names);
   if (!symbol_names) return false;
   const SymbolNames required = decode_symbol_names(*symbol_names, dialect);
   SymbolNames available = decode_symbol_names(read_symbol_table(path, dialect).symbol_names, dialect);
-  const auto get_sort_key = [](const std::string& name) {
-    return std::pair(name.size(), std::string_view(name));
-  };
   // A reader takes another order from a table that has no other names.
   const auto is_gap = [](const std::string& name) { return name.starts_with(kUnusedNamePrefix); };
   std::erase_if(available, is_gap);

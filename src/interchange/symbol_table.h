@@ -31,6 +31,7 @@ bool is_matched_by_wildcard(std::string_view name);
 /// Replaces the escapes of whitespace, and HFST's of a colon, so that the spellings of one symbol compare
 /// equal.
 std::string decode_symbol_name(std::string_view name, AttDialect dialect);
+SymbolNames decode_symbol_names(SymbolNames names, AttDialect dialect);
 
 /// Escapes the spaces that `dialect` would take for separators.
 std::string encode_symbol_name(std::string_view name, AttDialect dialect);
@@ -69,6 +70,9 @@ std::string format_symbol_table(const SymbolNames& names, AttDialect dialect);
 
 /// Whether the table `path` can serve for `names`, which may end with those of labels.
 bool has_symbol_names(const std::string& path, const SymbolNames& names, AttDialect dialect);
+
+/// Whether a reader of AT&T text that has all `names`, and no table, gives them their present numbers.
+bool is_numbered_without_table(const SymbolNames& names, AttDialect dialect);
 
 /// Whether AT&T text with `names` is read alike beside the table `path` and without it. That table may have
 /// more names.

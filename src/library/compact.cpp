@@ -1,5 +1,6 @@
 #include "dfamin/compact.h"
 
+#include "automaton/byte_mapping.h"
 #include "compact/mapped_automaton.h"
 #include "library/boundary.h"
 
@@ -15,9 +16,23 @@ constexpr std::uint64_t kCacheStride = 40503;
 
 class CompactAutomaton::Implementation : public compact::MappedAutomaton {
  public:
-  explicit Implementation(std::span<const Part> parts)
-      : MappedAutomaton(parts),
-        byte_classes_(get_tables().byte_classes.value_or(make_identity_classes(get_shape().symbol_count))) {}
+  Implementation(std::span<const Part> parts, const CompactSettings& settings) : MappedAutomaton(parts) {
+    try {
+      byte_classes_ = select_byte_classes(
+          get_tables().byte_classes,
+          {.symbol_count = get_shape().symbol_count, .are_symbols_bytes = settings.are_symbols_bytes},
+          parts[0].path,
+          "convert it with --byte-classes, or set are_symbols_bytes if each byte is the symbol of that "
+          "number");
+    } catch (const InvalidInputError&) {
+      byte_class_error_ = std::current_exception();
+    }
+  }
+
+  /// Only a scanner needs them.
+  void require_byte_classes() const {
+    if (byte_class_error_) std::rethrow_exception(byte_class_error_);
+  }
 
   Cursor locate_valid_state(StateNumber state) const {
     require_below("state", state, get_shape().state_count);
@@ -44,15 +59,20 @@ class CompactAutomaton::Implementation : public compact::MappedAutomaton {
 
  private:
   ByteClasses byte_classes_;
+  std::exception_ptr byte_class_error_;
 };
 
 CompactAutomaton::CompactAutomaton(const std::vector<std::filesystem::path>& paths)
+    : CompactAutomaton(paths, {}) {}
+
+CompactAutomaton::CompactAutomaton(const std::vector<std::filesystem::path>& paths,
+                                   const CompactSettings& settings)
     : implementation_(convert_errors([&] {
         const std::vector<Part> parts = open_part_files(paths);
         if (!compact::are_compact_files(parts))
           throw InvalidInputError(fmt::format("{}: file is no .dfz file; use dfamin convert", parts[0].path));
         validate_coverage(parts);
-        return std::make_unique<Implementation>(parts);
+        return std::make_unique<Implementation>(parts, settings);
       })) {}
 
 CompactAutomaton::CompactAutomaton(CompactAutomaton&&) noexcept = default;
@@ -89,7 +109,10 @@ std::span<const std::uint32_t> CompactAutomaton::get_rules(std::uint64_t state) 
 
 CompactScanner::CompactScanner(const CompactAutomaton& automaton)
     : automaton_(automaton.implementation_.get()), transitions_(kCachedTransitionCount) {
-  convert_errors([&] { automaton_->get_label_table(); });
+  convert_errors([&] {
+    automaton_->get_label_table();
+    automaton_->require_byte_classes();
+  });
 }
 
 std::uint64_t CompactScanner::scan_payload(std::uint64_t state, std::span<const std::byte> payload,

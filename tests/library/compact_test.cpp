@@ -59,6 +59,21 @@ TEST(CompactAutomatonTest, NamesWhatItCannotAnswer) {
               ThrowsMessage<InputError>(HasSubstr("no rule IDs")));
 }
 
+/// Both files lack byte classes. Their symbol 1 leads from state 0 to a match.
+TEST(CompactAutomatonTest, TakesBytesForSymbolsOnlyIfThereAre256OrIfTold) {
+  const auto count_matches = [](const CompactAutomaton& automaton) {
+    std::size_t match_count = 0;
+    CompactScanner(automaton).scan_payload(0, std::array{std::byte{1}}, [&](auto, auto) { ++match_count; });
+    return match_count;
+  };
+  EXPECT_EQ(count_matches(CompactAutomaton({LIBRARY_TEST_DIRECTORY "/symbols-256.dfz"})), 1);
+  const std::vector<std::filesystem::path> paths{LIBRARY_TEST_DIRECTORY "/symbols-2.dfz"};
+  EXPECT_EQ(count_matches(CompactAutomaton(paths, {.are_symbols_bytes = true})), 1);
+  const CompactAutomaton automaton(paths);
+  EXPECT_EQ(automaton.get_target(0, 1), 1);
+  EXPECT_THAT([&] { count_matches(automaton); }, ThrowsMessage<InputError>(HasSubstr("no byte classes")));
+}
+
 TEST(CompactAutomatonTest, TableIsNotReadFromAMixOfFormats) {
   const TemporaryDirectory directory;
   const std::vector paths{directory.get_path() / "a.dfz", directory.get_path() / "b.dfa"};

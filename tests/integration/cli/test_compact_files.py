@@ -88,7 +88,7 @@ def test_tables_travel_through_each_command(cluster, job_name, tmp_path, compact
 def test_file_without_tables_takes_the_options(dfamin, tmp_path, tables):
     dfamin.run("convert", write_table(tmp_path / "a.dfa", ROWS), "-o", (path := tmp_path / "a.dfz"))
     assert list_rules(dfamin, path, "bb", *tables) == [50, 60, 61]
-    assert list_rules(dfamin, path, "\1\1", "--labels-are-rule-ids") == [5, 6]
+    assert list_rules(dfamin, path, "\1\1", "--labels-are-rule-ids", "--symbols-are-bytes") == [5, 6]
     assert "no rule IDs" in dfamin.run("run", path, path, exit_code=2).stderr
     write_text(tables[1], "5,50\n")
     assert "lacks label 6" in dfamin.run("run", path, path, *tables, exit_code=2).stderr

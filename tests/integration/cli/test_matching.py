@@ -14,6 +14,7 @@ from support.small_automata import write_table, write_text
 # Each rule is a sequence of (symbols, is_repeated). Symbol 3 is every byte but a, b and c.
 SYMBOL_PATTERNS = ["a", "b", "c", "[^abc]"]
 BYTE_CLASSES = "byte,symbol\n" + "".join(f"{byte},{b'abc'.find(byte) % 4}\n" for byte in range(256))
+WITHOUT_TABLES = ["--labels-are-rule-ids", "--symbols-are-bytes"]
 
 
 def make_rule(generator):
@@ -122,7 +123,8 @@ def test_diff_agrees_with_brute_force(dfamin, tmp_path, seed):
     old_path, new_path = tmp_path / "old.dfa", tmp_path / "new.dfa"
     report = dfamin.run_json("diff", old_path, new_path, "--old-label-table",
                              write_labelled_table(old_path, old, generator), "--new-label-table",
-                             write_labelled_table(new_path, new, generator), exit_code=1 if expected else 0)
+                             write_labelled_table(new_path, new, generator), "--symbols-are-bytes",
+                             exit_code=1 if expected else 0)
     assert report == {"changed_rules": expected}
 
 
@@ -130,8 +132,8 @@ def test_diff_ignores_differences_after_a_match_in_both(dfamin, tmp_path):
     once = write_table(tmp_path / "once.dfa", [(0, 1, 2), (9, 4, 4), (0, 3, 4), (0, 4, 4), (0, 4, 4)])
     always = write_table(tmp_path / "always.dfa", [(0, 1, 2), (9, 1, 1), (0, 3, 4), (0, 4, 4), (0, 4, 4)])
     later = write_table(tmp_path / "later.dfa", [(0, 1, 2), (9, 1, 1), (0, 3, 4), (0, 4, 1), (0, 4, 4)])
-    assert dfamin.run("diff", once, always, "--labels-are-rule-ids").stdout == "no rule has changed\n"
-    assert dfamin.run("diff", once, later, "--labels-are-rule-ids", exit_code=1).stdout == (
+    assert dfamin.run("diff", once, always, *WITHOUT_TABLES).stdout == "no rule has changed\n"
+    assert dfamin.run("diff", once, later, *WITHOUT_TABLES, exit_code=1).stdout == (
         'rule 9: only the new automaton reports it for "\\001\\000\\001" (hex 010001)\n')
 
 
@@ -150,8 +152,8 @@ def test_diff_compares_bytes_and_not_symbols(dfamin, tmp_path):
 def test_diff_cannot_tell_if_the_pairs_exceed_its_memory(dfamin, tmp_path):
     paths = [write_table(tmp_path / f"{size}.dfa", [(0, (state + 1) % size) for state in range(size)])
              for size in (300, 301)]
-    dfamin.run("diff", *paths, "--labels-are-rule-ids")
-    process = dfamin.run("diff", *paths, "--labels-are-rule-ids", "--memory-mib", 1, "--json", exit_code=3)
+    dfamin.run("diff", *paths, *WITHOUT_TABLES)
+    process = dfamin.run("diff", *paths, *WITHOUT_TABLES, "--memory-mib", 1, "--json", exit_code=3)
     assert process.stdout == "" and "pairs of states" in process.stderr
 
 
@@ -167,7 +169,7 @@ def automaton_path(tmp_path):
     (b"\x1f\x8b", 2, "byte 31 at offset 0 has no symbol"),
 ], ids=["empty", "long", "invalid", "gzip-magic"])
 def test_run_reads_standard_input(automaton_path, payload, exit_code, output):
-    process = subprocess.run([BINARY, "run", automaton_path, "-", "--labels-are-rule-ids"], input=payload,
+    process = subprocess.run([BINARY, "run", automaton_path, "-", *WITHOUT_TABLES], input=payload,
                              capture_output=True, timeout=TIMEOUT_SECONDS)
     assert process.returncode == exit_code and output in (process.stderr or process.stdout).decode()
 
@@ -178,12 +180,14 @@ def test_run_reads_standard_input(automaton_path, payload, exit_code, output):
     ("--label-table", "7,1\n8,1\n", "lacks label 9"),
     ("--label-table", "0,1\n", "label 0 means no match"),
     ("--label-table", "state,label\n7,1\n", "expected label,rule_id"),
-    ("--label-table", "7,1,2\n", "row has 3 columns"),
+    ("--label-table", "7,1,2\n", "has 3 fields, expected 2"),
     ("--label-table", "7,4294967296\n", "rule_id"),
     ("--label-table", "7,-1\n", "rule_id"),
+    ("--label-table", "7,\n", "label 7 has no rule_id"),
+    ("--label-table", "7,1.000\n", "thousands separators"),
 ])
 def test_labels_need_a_valid_table(dfamin, tmp_path, automaton_path, command, option, content, message):
-    assert message in dfamin.run(command, automaton_path, automaton_path, option,
+    assert message in dfamin.run(command, automaton_path, automaton_path, "--symbols-are-bytes", option,
                                  write_text(tmp_path / "table.csv", content), exit_code=2).stderr
 
 
@@ -199,8 +203,8 @@ def test_invalid_byte_classes_are_refused(dfamin, tmp_path, automaton_path, cont
 def test_tables_are_neither_ignored_nor_guessed(dfamin, tmp_path):
     shard, = write_shards(tmp_path / "input", Records(1, 0, 1, [(0, 4)]), 1, random.Random(0))
     table, payload = write_text(tmp_path / "table.csv", "1,5\n"), write_text(tmp_path / "payload", "")
-    assert dfamin.run("run", shard, payload, "--labels-are-rule-ids").stdout == f"{payload}: 4\n"
-    for arguments in (["run", shard, payload], ["diff", shard, shard]):
+    assert dfamin.run("run", shard, payload, *WITHOUT_TABLES).stdout == f"{payload}: 4\n"
+    for arguments in (["run", shard, payload], ["diff", shard, shard, "--symbols-are-bytes"]):
         assert "label table is not used" in dfamin.run(*arguments, "--label-table", table, exit_code=2).stderr
     named = write_text(tmp_path / "a.att", "0 1 a\n1\n")
     assert "add --byte-classes" in dfamin.run("run", named, payload, "--labels-are-rule-ids",

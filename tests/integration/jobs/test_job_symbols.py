@@ -148,7 +148,7 @@ def test_job_named_like_its_input_keeps_the_table_of_that_input(cluster, job_nam
     cluster.run("convert", "ab.att", "-o", path)
     expected_table = Path(f"{path}.syms").read_text()
     cluster.run("submit", path, path, "--expect-input-digest", "0" * 16, exit_code=2)
-    cluster.run("submit", path, path, "--symbol-table", "ba.table")
+    cluster.run("submit", path, path, "--symbol-table", write_text(Path("xy.table"), "x 1\ny 2\n"))
     assert Path(f"{path}.syms").read_text() == expected_table
 
 
