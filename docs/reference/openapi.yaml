@@ -206,8 +206,21 @@ paths:
           schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}
         - name: symbol_hash
           in: query
-          description: The parts have the names that `store_symbols` stored under this hash.
+          description: The parts have the names that `store_symbols` stored under this hash. Without parts, a created job only compares them.
           schema: &symbol_hash {type: string, pattern: "^[0-9a-f]{64}$"}
+        - name: result_digest
+          in: query
+          description: From the footer of `.dfz` parts. Parts with another one are refused.
+          schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}
+        - name: submission
+          in: query
+          description: >-
+            With 1, nothing is added unless the job then passes the checks of `submit_job` for its input, with the
+            next three parameters. Otherwise the request fails with 400.
+          schema: {enum: [0, 1], default: 0}
+        - {name: has_job_id, in: query, description: 1 if the submission has a `job_id`., schema: {enum: [0, 1], default: 0}}
+        - {name: expect_input_digest, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}}
+        - {name: expect_symbol_hash, in: query, schema: {type: string, pattern: "^([0-9a-f]{64})?$"}}
       requestBody:
         required: true
         content:
@@ -229,7 +242,7 @@ paths:
         default: *error
     post:
       operationId: store_symbols
-      description: Stores symbol names and tables in Base64, as `dfamin upload` encodes them, for `finish_parts`.
+      description: Stores symbol names and tables in Base64, as `dfamin upload` encodes them, for `finish_parts` or `submit_job`.
       parameters: [{name: hash, in: query, required: true, schema: *symbol_hash}]
       requestBody: {required: true, content: {text/plain: {}}}
       responses: *empty_responses
@@ -280,13 +293,15 @@ paths:
           in: query
           description: >-
             The request fails with 400 unless the input has this digest. Without it, the request fails with
-            409 if the job has a `refused_input`; with `is_digest_ambiguous`, it always does.
+            409 if the job has a `refused_input`. With `is_digest_ambiguous`, it also needs `job_id` or
+            `expect_symbol_hash`, and with `has_digest_collision` the former.
           schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}
         - name: expect_symbol_hash
           in: query
           description: >-
             The request fails with 400 unless the job's symbol names have this hash, which is empty for none.
-            That is the default, unless `job_id` identifies the input.
+            That is the default, unless `job_id` identifies the input and the job lacks `is_digest_ambiguous`.
+            With its `job_id`, a created job that has none adopts those of `store_symbols` when it is sealed.
           schema: {type: string, pattern: "^([0-9a-f]{64})?$"}
       responses: *status_responses
   /v1/jobs/{name}/cancel:
@@ -409,6 +424,7 @@ components:
         is_outdated: {const: false, deprecated: true, description: Clients of 0.4.0 require it.}
         has_unknown_symbols: {type: boolean, description: The job has neither names nor `records_symbol_names`.}
         piece_version: {type: integer, description: The latest version of pieces that the node reads; 1 if absent.}
+        protocol_version: {type: integer, description: "2 if the node checks `submission` and `result_digest`, and a seal adopts tables; absent before 0.6.0."}
         conflict: {type: string, description: "Why that part is refused, or empty."}
     Receipt:
       type: object
@@ -475,6 +491,7 @@ components:
           description: Why the latest submission of a sealed job was refused. Also the `reason`, if it has no other.
           type: [string, "null"]
         is_digest_ambiguous: {type: boolean, description: A refused input may have the job's own digest.}
+        has_digest_collision: {type: boolean, description: "Such an input may have other rows, so even the full digest may be the job's."}
         requires_job_id: {type: boolean, description: "`create_job` made the job, so its ID identifies its input."}
         digest_formula: *digest_formula
         id_bits: {enum: [32, 64], description: The bits of a state in the engine.}

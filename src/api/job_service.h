@@ -47,8 +47,13 @@ struct SubmitOptions {
   JobId observed_job_id = 0;
   std::optional<std::uint64_t> expected_input_digest;
   /// Of the job's JobSymbols. If the digest identifies the input, the default is that of no names.
+  /// A created job that has none adopts the stored ones with this hash, in the transaction that seals it.
   std::optional<std::string> expected_symbol_hash;
   bool is_legacy_client = false;  ///< Of release 0.4.0. See legacy_submission.h.
+
+  SubmittedInput get_input() const {
+    return {job_id != 0 && !is_legacy_client, expected_input_digest, expected_symbol_hash};
+  }
 };
 
 /// The pieces of kRows are encoded by encode_rows, and those of kStateMap by encode_records.
@@ -93,7 +98,7 @@ class JobService {
   virtual SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                        std::uint64_t checksum, Bytes segment) = 0;
 
-  /// Stores `symbols`, which become those of the job when finish_parts names their hash.
+  /// Stores `symbols`, which become those of the job when finish_parts or submit_job names their hash.
   virtual void store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols) = 0;
   virtual JobSymbols get_symbols(const std::string& name, JobId job_id) = 0;
 

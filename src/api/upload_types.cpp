@@ -5,6 +5,11 @@
 
 namespace dfamin {
 
+bool JobSymbols::has_tables() const {
+  constexpr std::size_t kPrefixLength = 12;  // Whole groups of Base64, which cover the magic.
+  return decode_base64(std::string_view(content).substr(0, kPrefixLength)).starts_with(kJobTablesMagic);
+}
+
 void to_json(nlohmann::json& json, const PartRange& part) {
   json = {{"shape", part.shape}, {"first_state", part.first_state}, {"row_count", part.row_count}};
   if (part.is_shard()) json["shard_shape"] = part.shard_shape;

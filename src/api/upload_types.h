@@ -62,6 +62,13 @@ struct PartCheck {
   std::vector<PartRange> parts;  ///< In ascending order, and at most kMaxCheckedPartCount.
 };
 
+/// What a node checks of an input, besides its rows. A client checks the rest, or refuses the command.
+enum class ProtocolVersion : std::uint8_t {
+  kRelease040,  ///< A submission need not identify its input, and its symbol hash is ignored.
+  kRelease050,  ///< The seal adopts no tables, and FinishOptions has only the `symbol_hash`.
+  kCurrent,
+};
+
 struct PartCheckResult {
   JobId job_id = 0;  ///< 0 if the name is free.
   bool is_sealed = false;
@@ -71,6 +78,7 @@ struct PartCheckResult {
   std::string conflict;          ///< Why that part is refused, or empty.
   bool has_unknown_symbols = false;  ///< It has none, but a release before 0.4.0 uploaded its input.
   PieceVersion piece_version = PieceVersion::kCurrent;  ///< The latest that the node reads.
+  ProtocolVersion protocol_version = ProtocolVersion::kCurrent;
 };
 
 /// The names of a job's symbols, and its tables (client/job_tables.h). Both fields are opaque to the nodes,
@@ -78,6 +86,19 @@ struct PartCheckResult {
 struct JobSymbols {
   std::string hash;  ///< Equal for equal names.
   std::string content;
+
+  /// Whether `content` has more than names.
+  bool has_tables() const;
+};
+
+/// Starts the decoded content of JobSymbols that have tables. Names alone start with the magic of zstd.
+inline constexpr std::string_view kJobTablesMagic = "TABLES01";
+
+/// How a submission identifies its input.
+struct SubmittedInput {
+  bool has_job_id = false;  ///< The user has named the job's ID, or the command has compared all rows.
+  std::optional<std::uint64_t> digest;
+  std::optional<std::string> symbol_hash;  ///< Of the JobSymbols that the command names.
 };
 
 /// Of names without tables. Releases before 0.5.0 store it in one etcd transaction.
@@ -88,6 +109,10 @@ struct FinishOptions {
   std::optional<std::uint64_t> digest;  ///< digest_rows of all the parts.
   std::string symbol_hash;              ///< Of the JobSymbols of the parts.
   bool is_legacy_client = false;        ///< Of release 0.4.0. See legacy_submission.h.
+  /// From the footer of .dfz parts. All parts of a job that have one must have the same.
+  std::optional<std::uint64_t> result_digest;
+  /// If set, nothing is added unless the job then has all states, and is this input.
+  std::optional<SubmittedInput> submission;
 };
 
 struct UploadSession {
@@ -146,7 +171,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, diges
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
-                                   conflict, has_unknown_symbols, piece_version)
+                                   conflict, has_unknown_symbols, piece_version, protocol_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSymbols, hash, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, is_different_input, reason)

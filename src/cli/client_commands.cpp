@@ -7,7 +7,6 @@
 #include "api/client_config.h"
 #include "api/progress_text.h"
 #include "api/status_fields.h"
-#include "automaton/digest.h"
 #include "base/units.h"
 
 namespace dfamin {
@@ -45,8 +44,8 @@ void add_input_digest_option(CLI::App& command, ClientOptions& options) {
   command
       .add_option_function<std::string>(
           "--expect-input-digest",
-          [&options](const std::string& text) { options.expected.digest = parse_digest(text); },
-          "Fail unless the job's input has this digest")
+          [&options](const std::string& text) { parse_expected_digest(text, options.expected); },
+          "Fail unless the job's input has this digest, or with its tables this full_digest")
       ->type_name("HEX");
 }
 

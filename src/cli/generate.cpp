@@ -1,3 +1,6 @@
+#include <fmt/core.h>
+#include <xxhash.h>
+
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
@@ -20,6 +23,14 @@ struct GenerateOptions : LocalOptions {
   ShardLayout shard_layout = ShardLayout::kByTarget;
 };
 
+/// Stands in for the digest of the automaton, which the writer of one part does not know.
+std::uint64_t hash_generator_options(const GeneratorOptions& options) {
+  const std::string fields =
+      fmt::format("{} {} {} {} {} {} {}", options.family, options.state_count, options.symbol_count,
+                  options.seed, options.reduction, options.depth, static_cast<int>(options.numbering));
+  return XXH3_64bits(fields.data(), fields.size());
+}
+
 /// Each returns the fields that it adds to the report.
 nlohmann::ordered_json write_part(const GenerateOptions& options, const Generator& generator,
                                   PartSelector part) {
@@ -28,9 +39,11 @@ nlohmann::ordered_json write_part(const GenerateOptions& options, const Generato
   const auto produce_rows = [&](StateNumber first_state, auto& rows) {
     generator.generate_rows(first_state, rows.get_row_count(), rows);
   };
+  TextOptions text{.must_keep_states = true};
+  if (part.count > 1) text.attachments.result_digest = hash_generator_options(options.generator);
   // A reader detects a truncated table, so standard output need not wait for the last row.
   AutomatonWriter writer(
-      options.output, shape, range, options.thread_count, {.must_keep_states = true},
+      options.output, shape, range, options.thread_count, text,
       is_standard_output(options.output) ? AtomicFile::stream_to_standard_output() : nullptr);
   for (StateNumber remaining_count = range.row_count; remaining_count > 0;) {
     const StateNumber row_count = std::min(remaining_count, StateNumber{1} << get_chunk_bits(shape));

@@ -1,7 +1,9 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "api/input_check.h"
 #include "automaton/digest.h"
+#include "cli/job_table_options.h"
 #include "cli/local_commands.h"
 #include "interchange/input_files.h"
 #include "rows/dispatch.h"
@@ -10,14 +12,16 @@
 namespace dfamin {
 namespace {
 
-/// Returns the input if it is one file, and one of several shards.
-std::optional<ShardFile> find_partial_shard(std::span<const std::string> inputs) {
+struct InfoOptions : InputOptions {
+  TablePaths tables;
+};
+
+/// Whether the input is one file, and one of several shards.
+bool is_partial_shard(std::span<const std::string> inputs) {
   std::error_code ignored;
-  if (inputs.size() > 1 || std::filesystem::is_directory(inputs[0], ignored) ||
-      detect_format(inputs[0]) != InputFormat::kShard)
-    return std::nullopt;
-  const ShardFile shard = open_shards(inputs)[0];
-  return shard.header.shape.shard_count > 1 ? std::optional(shard) : std::nullopt;
+  return inputs.size() == 1 && !std::filesystem::is_directory(inputs[0], ignored) &&
+         detect_format(inputs[0]) == InputFormat::kShard &&
+         open_shards(inputs)[0].header.shape.shard_count > 1;
 }
 
 nlohmann::ordered_json describe_partial_shard(const ShardFile& shard) {
@@ -38,11 +42,7 @@ nlohmann::ordered_json describe_shards(const Input& input) {
   return report;
 }
 
-void run_info(const InputOptions& options) {
-  if (const std::optional shard = find_partial_shard(options.inputs))
-    return print_report(describe_partial_shard(*shard), options.is_json);
-  const Input input = open_local_input(options.inputs, options.text, options.thread_count);
-  if (input.shards) return print_report(describe_shards(input), options.is_json);
+nlohmann::ordered_json describe_parts(const Input& input, const InfoOptions& options) {
   const Shape shape = input.parts[0].shape;
   const StateRange range = input.parts[0].range;
   // A directory stands for a whole automaton, even if only one of its parts is left.
@@ -57,16 +57,32 @@ void run_info(const InputOptions& options) {
   report.update({{"start_state", shape.start_state}, {"part_count", input.parts.size()}});
   if (is_partial) report.update({{"first_state", range.first_state}, {"row_count", range.row_count}});
   report[is_partial ? "digest_share" : "digest"] = format_digest(digest);
+  return report;
+}
+
+void run_info(const InfoOptions& options) {
+  const bool is_partial = is_partial_shard(options.inputs);
+  const Input input = is_partial ? open_input(options.inputs, options.text)
+                                 : open_local_input(options.inputs, options.text, options.thread_count);
+  const std::string table_digest =
+      format_digest(get_table_digest(hash_input_tables(input, options.text, options.tables)));
+  nlohmann::ordered_json report = is_partial     ? describe_partial_shard(input.shard_files[0])
+                                  : input.shards ? describe_shards(input)
+                                                 : describe_parts(input, options);
+  report["table_digest"] = table_digest;
+  if (report.contains("digest"))
+    report["full_digest"] = report.at("digest").get<std::string>() + table_digest;
   print_report(report, options.is_json);
 }
 
 }  // namespace
 
 void add_info_command(CLI::App& app) {
-  const auto options = std::make_shared<InputOptions>();
+  const auto options = std::make_shared<InfoOptions>();
   CLI::App* command = app.add_subcommand(
       "info", "Validate an automaton or one part or shard, and report its size and digest");
   add_input_options(*command, *options);
+  add_table_options(*command, options->tables, "to include in table_digest");
   command->callback([options] { run_info(*options); });
 }
 

@@ -15,7 +15,6 @@
 #include "cli/refusal_report.h"
 #include "cli/shared_options.h"
 #include "client/download.h"
-#include "client/job_symbols.h"
 #include "client/shard_upload.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/symbol_table.h"
@@ -62,35 +61,41 @@ void save_symbol_names(const Input& input, const TransferOptions& options) try {
   spdlog::warn("only the job has the symbol names: {}", error.what());
 }
 
-/// For a job whose names are only in ./JOB.syms, where the releases before 0.4.0 kept them.
-void require_saved_names(const SymbolNames& names, const std::string& job_name, AttDialect dialect) {
-  const std::string table_path = get_symbol_table_path(job_name);
-  if (!names.empty() && std::filesystem::exists(table_path) &&
-      !has_symbol_names(table_path, names, dialect)) {
-    throw InvalidInputError(
-        describe_different_input(job_name, "it has other symbol names, in " + table_path));
-  }
-}
+/// The steps that `submit` adds to an upload. See UploadOptions.
+struct SubmissionSteps {
+  std::function<void(const PartCheckResult& job, const std::string& symbol_hash)> check_job;
+  decltype(UploadOptions::identify_submission) identify_submission;
+};
 
 /// Sets `job_id` as soon as it is known.
 UploadSummary upload_input(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
-                           const Input& input, JobId& job_id) {
+                           const Input& input, JobId& job_id, const SubmissionSteps& steps = {}) {
   std::uint64_t state_count = 0;
   for (const Part& part : input.parts) state_count += part.range.row_count;
   std::uint64_t record_count = 0;
   for (const ShardFile& shard : input.shard_files)
     record_count += shard.header.match_count + shard.header.transition_count;
-  const JobTables tables{encode_job_symbols(input.symbol_names, options.text.dialect),
-                         read_input_tables(input, options.tables)};
-  const UploadOptions upload{
-      options.thread_count,
-      options.expected,
-      encode_job_tables(tables),
-      [&](JobId known_job_id) { job_id = known_job_id; },
-      [&] { require_saved_names(input.symbol_names, options.job_name, options.text.dialect); },
-      [&](StateNumber first_state, std::span<const Label> labels) {
-        require_known_labels(options.tables, tables.rules, first_state, labels);
-      }};
+  const JobTables tables = read_job_tables(input, options.text, options.tables);
+  UploadOptions upload{.thread_count = options.thread_count,
+                       .expected = options.expected,
+                       .symbols = encode_job_tables(tables),
+                       .identify_submission = steps.identify_submission};
+  if (input.mapped && !covers_all_states(input.parts))
+    upload.result_digest = input.mapped->get_files()[0].get_result_digest();
+  upload.observe_job_id = [&](JobId known_job_id) { job_id = known_job_id; };
+  upload.check_job = [&](const PartCheckResult& job) {
+    require_supported_tables(options.job_name, job, tables, input.symbol_names, options.text.dialect);
+    if (upload.result_digest && job.protocol_version < ProtocolVersion::kCurrent) {
+      throw InvalidInputError(
+          fmt::format("{}: a cluster before release 0.6.0 cannot check that .dfz parts belong to one result; "
+                      "upload all parts with one command, or finish the upgrade",
+                      input.files[0]));
+    }
+    if (steps.check_job) steps.check_job(job, upload.symbols.hash);
+  };
+  upload.check_labels = [&](StateNumber first_state, std::span<const Label> labels) {
+    require_known_labels(options.tables, tables.rules, first_state, labels);
+  };
   UploadSummary summary = input.parts.empty()
                               ? upload_shards(client, options.job_name, input.shard_files, upload,
                                               make_observer(display, "upload", record_count, "records"))
@@ -130,20 +135,34 @@ void require_identified_input(const TransferOptions& options, const Input& input
 }
 
 /// Uploads the inputs of a submit command, and adds to `submission` what they say about the job's input.
-void upload_submitted_input(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
-                            SubmitOptions& submission) {
+/// Returns the version of the cluster.
+ProtocolVersion upload_submitted_input(ApiClient& client, ProgressDisplay& display,
+                                       const TransferOptions& options, SubmitOptions& submission) {
   const Input input = open_input(options.inputs, options.text);
   require_identified_input(options, input);
   if (!input.parts.empty()) validate_joint_coverage(client, options.job_name, input.parts);
-  const UploadSummary summary = upload_input(client, display, options, input, submission.observed_job_id);
-  if (summary.is_whole_input && !options.expected.digest)
-    submission.expected_input_digest = summary.digest_share;
-  if (summary.is_whole_input || !summary.symbol_hash.empty())
-    submission.expected_symbol_hash = summary.symbol_hash;
+  ProtocolVersion version{};
+  const auto check_job = [&](const PartCheckResult& job, const std::string& symbol_hash) {
+    version = job.protocol_version;
+    if (symbol_hash.empty() && !options.expected.table_digest) return;
+    submission.expected_symbol_hash = symbol_hash.empty() ? job.symbol_hash : symbol_hash;
+    require_table_digest(*submission.expected_symbol_hash, options.expected);
+  };
+  const auto identify_submission = [&](const UploadSummary& summary) {
+    if (summary.is_whole_input) {
+      // The upload compares all rows with those of this job.
+      submission.job_id = summary.job_id;
+      if (!options.expected.digest) submission.expected_input_digest = summary.digest_share;
+    }
+    return submission.get_input();
+  };
+  upload_input(client, display, options, input, submission.observed_job_id, {check_job, identify_submission});
+  return version;
 }
 
 /// As upload_submitted_input, for a command without inputs.
-void look_up_submitted_job(ApiClient& client, const TransferOptions& options, SubmitOptions& submission) {
+ProtocolVersion look_up_submitted_job(ApiClient& client, const TransferOptions& options,
+                                      SubmitOptions& submission) {
   require_identified_input(options, {});
   if (submission.observed_job_id == 0) submission.observed_job_id = client.find_job_id(options.job_name);
   if (submission.observed_job_id == 0) {
@@ -151,9 +170,22 @@ void look_up_submitted_job(ApiClient& client, const TransferOptions& options, Su
         fmt::format("nothing was uploaded to job {}, and submit has no INPUT; check the name and the uploads",
                     options.job_name));
   }
-  if (!options.text.symbol_names.empty() || !options.tables.is_empty())
+  const PartCheckResult job = client.check_parts(options.job_name, submission.observed_job_id, {});
+  if (!options.text.symbol_names.empty() || !options.tables.is_empty() || options.expected.table_digest) {
     submission.expected_symbol_hash =
-        submit_job_tables(client, options.job_name, submission, options.text, options.tables);
+        identify_job_tables(client, options.job_name, job, options.expected, options.text, options.tables);
+    require_table_digest(*submission.expected_symbol_hash, options.expected);
+  }
+  return job.protocol_version;
+}
+
+/// Makes the checks that a cluster of release 0.4.0 omits. It has no created jobs.
+void check_submission_locally(ApiClient& client, const std::string& name, const SubmitOptions& submission) {
+  if (!submission.expected_input_digest)
+    reject_unidentified_input(name, "its ID identifies none on a cluster of release 0.4.0");
+  const PartCheckResult job = client.check_parts(name, submission.observed_job_id, {});
+  require_symbol_hash(name, job.symbol_hash, !job.has_unknown_symbols,
+                      submission.expected_symbol_hash.value_or(""));
 }
 
 void run_submit(const TransferOptions& options) {
@@ -163,14 +195,17 @@ void run_submit(const TransferOptions& options) {
   SubmitOptions submission = options.submission;
   submission.job_id = submission.observed_job_id = options.expected.job_id;
   submission.expected_input_digest = options.expected.digest;
+  bool needs_local_check = false;
   run_and_report_refusal(options, RefusedCommand::kSubmit, submission.observed_job_id, [&] {
-    if (options.inputs.empty()) {
-      look_up_submitted_job(client, options, submission);
-    } else {
-      upload_submitted_input(client, display, options, submission);
-    }
+    const ProtocolVersion version = options.inputs.empty()
+                                        ? look_up_submitted_job(client, options, submission)
+                                        : upload_submitted_input(client, display, options, submission);
+    needs_local_check = version == ProtocolVersion::kRelease040;
+    if (needs_local_check) check_submission_locally(client, options.job_name, submission);
   });
   const nlohmann::json status = client.submit_job(options.job_name, submission);
+  // Until the seal, an upload could still bring names.
+  if (needs_local_check) check_submission_locally(client, options.job_name, submission);
   display.finish_line();
   ClientOptions wait_options = options;
   wait_options.expected = {status.at("job_id"), submission.expected_input_digest};
@@ -181,41 +216,13 @@ void run_submit(const TransferOptions& options) {
   }
 }
 
-/// Returns the options that give the output the job's symbol names.
-TextOptions apply_job_symbols(ApiClient& client, const JobResult& result, TextOptions text) {
-  const JobSymbols symbols = decode_job_tables(client.get_symbols(result.name, result.job_id)).names;
-  const std::string table_path = get_symbol_table_path(result.name);
-  // A job of an earlier release adopts the names of a repeated upload, which no node can compare.
-  const bool has_original_names = result.status.at("records_symbol_names");
-  if (text.symbol_names.empty()) {
-    text.symbol_names = decode_job_symbols(symbols, text.dialect);
-    if (!has_original_names) require_saved_names(text.symbol_names, result.name, text.dialect);
-    if (symbols.hash.empty() && !has_original_names && std::filesystem::exists(table_path)) {
-      fmt::print(stderr, "the output has symbol numbers; for the names in {0}, add --symbol-table {0}\n",
-                 table_path);
-      text.protected_files.emplace_back(table_path);
-    }
-  } else if (symbols.hash.empty()
-                 ? text.is_protected(table_path) && is_job_symbol_table(table_path)
-                 : has_original_names && hash_symbol_names(text.symbol_names) != symbols.hash) {
-    if (!has_table_names(symbols, text.symbol_names, text.dialect)) {
-      throw InvalidInputError(fmt::format("job {} has {} symbol names; download it without --symbol-table",
-                                          result.name, symbols.hash.empty() ? "no" : "other"));
-    }
-    text.symbol_names = decode_job_symbols(symbols, text.dialect);
-  }
-  return text;
-}
-
 void run_download(const TransferOptions& options) {
   validate_output_paths(options.paths, options.text);
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
   const JobResult result = find_job_result(client, options.job_name, options.expected);
-  TextOptions text = apply_job_symbols(client, result, options.text);
-  if (has_compact_extension(options.paths.output))
-    text.attachments = {fetch_rule_tables(client, result), result.digest};
-  require_byte_classes(options.paths.output, text);
+  const TextOptions text = apply_job_tables(client, result, options.expected, options.paths, options.text);
+  validate_output_paths(options.paths, text);
   validate_state_map(options.paths, text, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
   const DownloadOptions download{

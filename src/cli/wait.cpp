@@ -57,6 +57,13 @@ bool is_wait_over(const json& status) {
          format_field(status, "data_status") == "lost";
 }
 
+/// Whether the job is sealed, and has kept its tables.
+bool has_final_tables(const json& status) {
+  return !status.at("submitted_at").is_null() &&
+         (status.at("state") == "complete" || !has_job_ended(status)) &&
+         format_field(status, "data_status") != "lost";
+}
+
 /// Updates `status` until the job ends or `deadline` passes.
 void poll_status(const ClientOptions& options, Clock::time_point deadline, json& status) {
   ProgressDisplay display;
@@ -67,8 +74,11 @@ void poll_status(const ClientOptions& options, Clock::time_point deadline, json&
   });
   json next_status = client.get_status(options.job_name);
   const JobId job_id = next_status.at("job_id");
+  bool needs_table_check = options.expected.table_digest.has_value();
   while (next_status.at("job_id") == job_id) {
     require_expected_input(next_status, options.expected);
+    if (has_final_tables(next_status) && std::exchange(needs_table_check, false))
+      require_table_digest(client.get_symbols(options.job_name, job_id).hash, options.expected);
     show_events(display, std::exchange(status, next_status), next_status);
     display.show_progress(format_field(status, status.at("state") == "running" ? "phase" : "state"),
                           estimate_fraction(status), describe_progress(status));

@@ -27,6 +27,13 @@ json request_json(FailoverTransport& transport, const ApiRequest& request) {
   return json::parse(view_as_text(transport.send_request(request)));
 }
 
+std::string format_expectations(const SubmittedInput& input) {
+  std::string query;
+  if (input.digest) query += "&expect_input_digest=" + format_digest(*input.digest);
+  if (input.symbol_hash) query += "&expect_symbol_hash=" + *input.symbol_hash;
+  return query;
+}
+
 }  // namespace
 
 ApiClient::ApiClient(const ClientConfig& config, RetryPolicy policy)
@@ -56,6 +63,8 @@ void ApiClient::create_job(const std::string& name, JobId job_id) {
 PartCheckResult ApiClient::check_parts(const std::string& name, JobId job_id, const PartCheck& check) {
   json result = request_json(*transport_, {"POST", make_job_target(name, "/checks?job_id={}", job_id),
                                            view_as_bytes(add_legacy_fields(check).dump())});
+  result.emplace("protocol_version", result.contains("piece_version") ? ProtocolVersion::kRelease050
+                                                                      : ProtocolVersion::kRelease040);
   result["piece_version"] =
       std::min(result.value("piece_version", PieceVersion::kLegacy), PieceVersion::kCurrent);
   return result;
@@ -95,6 +104,9 @@ void ApiClient::finish_parts(const std::string& name, const FinishOptions& optio
   std::string target = make_job_target(name, "/parts?job_id={}", options.job_id);
   if (options.digest) target += "&digest=" + format_digest(*options.digest);
   if (!options.symbol_hash.empty()) target += "&symbol_hash=" + options.symbol_hash;
+  if (options.result_digest) target += "&result_digest=" + format_digest(*options.result_digest);
+  if (const auto& input = options.submission)
+    target += fmt::format("&submission=1&has_job_id={:d}{}", input->has_job_id, format_expectations(*input));
   request_json(*transport_, {"POST", target, view_as_bytes(json(parts).dump())});
 }
 
@@ -129,10 +141,7 @@ json ApiClient::submit_job(const std::string& name, const SubmitOptions& options
       options.observed_job_id, options.worker_count, jump_mode->first, options.priority);
   if (options.changes_priority) target += "&change_priority=1";
   if (options.min_id_width == IdWidth::k64) target += "&id_bits=64";
-  if (options.expected_input_digest)
-    target += "&expect_input_digest=" + format_digest(*options.expected_input_digest);
-  if (options.expected_symbol_hash) target += "&expect_symbol_hash=" + *options.expected_symbol_hash;
-  return request_json(*transport_, {"POST", target});
+  return request_json(*transport_, {"POST", target + format_expectations(options.get_input())});
 }
 
 json ApiClient::get_status(const std::string& name) {

@@ -1,5 +1,5 @@
-// The content is the Base64 of kMagic and a zstd frame. The frame has the content of the names, and then the
-// bytes that the hash covers.
+// The content is the Base64 of kJobTablesMagic and a zstd frame. The frame has the content of the names, and
+// then the bytes that the hash covers.
 #include "client/job_tables.h"
 
 #include <fmt/format.h>
@@ -12,8 +12,8 @@
 namespace dfamin {
 namespace {
 
-/// Names without tables start with the magic of zstd.
-constexpr std::string_view kMagic = "TABLES01";
+/// Replaces the content of the names, which readers ignore if their hash is empty.
+constexpr std::string_view kAttNumbersContent = "att";
 constexpr int kCompressionLevel = 9;
 constexpr std::size_t kMaxTableBytes = 1 << 30;
 constexpr std::uint32_t kNoSymbol = UINT32_MAX;
@@ -46,13 +46,12 @@ LabelTable read_labels(ByteReader& reader) {
 
 std::string hash_bytes(ByteSpan bytes) { return fmt::format("{:02x}", fmt::join(compute_sha256(bytes), "")); }
 
-}  // namespace
+bool has_rule_table(const JobTables& tables) { return tables.rules.label_table || tables.rules.byte_classes; }
 
-JobSymbols encode_job_tables(const JobTables& tables) {
+/// docs/reference/hashes.md has this layout.
+Bytes serialize_hashed_fields(const JobTables& tables) {
   const auto& [label_table, byte_classes] = tables.rules;
-  if (!label_table && !byte_classes) return tables.names;
   ByteWriter writer;
-  writer.write_array(tables.names.content);
   writer.write_array(tables.names.hash);
   writer.write_value(std::array{label_table.has_value(), byte_classes.has_value()});
   if (label_table) write_labels(writer, *label_table);
@@ -60,12 +59,25 @@ JobSymbols encode_job_tables(const JobTables& tables) {
     for (const std::optional<std::uint32_t>& symbol : *byte_classes)
       writer.write_value(symbol.value_or(kNoSymbol));
   }
+  return writer.take_bytes();
+}
+
+}  // namespace
+
+std::string hash_job_tables(const JobTables& tables) {
+  return has_rule_table(tables) ? hash_bytes(serialize_hashed_fields(tables)) : tables.names.hash;
+}
+
+JobSymbols encode_job_tables(const JobTables& tables) {
+  if (!has_rule_table(tables)) return tables.names;
+  const Bytes hashed_fields = serialize_hashed_fields(tables);
+  ByteWriter writer;
+  writer.write_array(tables.has_att_numbers ? std::string(kAttNumbersContent) : tables.names.content);
+  writer.write_bytes(hashed_fields);
   const Bytes serialized = writer.take_bytes();
-  Bytes compressed(view_as_bytes(kMagic));
+  Bytes compressed(view_as_bytes(kJobTablesMagic));
   compress_frame(serialized, kCompressionLevel, compressed);
-  JobSymbols symbols{
-      hash_bytes(std::span(serialized).subspan(sizeof(std::uint64_t) + tables.names.content.size())),
-      encode_base64(view_as_text(compressed))};
+  JobSymbols symbols{hash_bytes(hashed_fields), encode_base64(view_as_text(compressed))};
   if (symbols.content.size() > kMaxSegmentBytes || serialized.size() > kMaxTableBytes) {
     throw InvalidInputError(fmt::format(
         "the label table has {} bytes, and {} when compressed and encoded, expected at most {} and {} "
@@ -76,14 +88,17 @@ JobSymbols encode_job_tables(const JobTables& tables) {
 }
 
 JobTables decode_job_tables(const JobSymbols& symbols) {
+  if (!symbols.has_tables()) return {symbols};
   const std::string compressed = decode_base64(symbols.content);
-  if (!compressed.starts_with(kMagic)) return {symbols};
-  const Bytes serialized = decompress_frame(view_as_bytes(compressed).subspan(kMagic.size()), kMaxTableBytes);
+  const Bytes serialized =
+      decompress_frame(view_as_bytes(compressed).subspan(kJobTablesMagic.size()), kMaxTableBytes);
   ByteReader reader(serialized);
   JobTables tables{{.content = reader.read_array<std::string>()}};
   if (hash_bytes(reader.get_remaining()) != symbols.hash)
     throw CorruptDataError("the job's tables do not match their hash");
   tables.names.hash = reader.read_array<std::string>();
+  if (tables.names.hash.empty())
+    tables.has_att_numbers = std::exchange(tables.names.content, {}) == kAttNumbersContent;
   const auto [has_label_table, has_byte_classes] = reader.read_value<std::array<std::uint8_t, 2>>();
   if (has_label_table != 0) tables.rules.label_table = read_labels(reader);
   if (has_byte_classes != 0) {

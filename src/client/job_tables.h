@@ -10,7 +10,12 @@ namespace dfamin {
 struct JobTables {
   JobSymbols names;  ///< As from encode_job_symbols.
   RuleTables rules;
+  /// AT&T text without names numbered the symbols. Is stored only with a table, and is not part of the hash.
+  bool has_att_numbers = false;
 };
+
+/// Returns the hash of encode_job_tables, for tables of any size. Needs only the hash of the names.
+std::string hash_job_tables(const JobTables& tables);
 
 /// Returns `tables.names` if there is no other table. Throws InvalidInputError if the tables are too large.
 JobSymbols encode_job_tables(const JobTables& tables);

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "automaton/digest.h"
 #include "client/upload_check.h"
 #include "shardfile/keyed_hash.h"
 #include "shardfile/shard_segments.h"
@@ -19,7 +18,7 @@ class ShardUploader {
         check_(check),
         options_(options),
         observe_(observe),
-        summary_{.job_id = check.get_result().job_id, .symbol_hash = options.symbols.hash},
+        summary_{.job_id = check.get_result().job_id},
         requests_(client, kUploadConnectionCount,
                   [this](StoredSegment segment) { add_receipt(std::move(segment)); }) {}
 
@@ -50,12 +49,7 @@ class ShardUploader {
   UploadSummary finish_upload() {
     requests_.drain_results();
     summary_.is_whole_input = parts_.size() == parts_[0].range.shard_shape.shard_count;
-    // A sealed job takes no files, and has to learn whether these are its own.
-    if (summary_.is_whole_input && options_.expected.digest && !check_.get_result().is_sealed)
-      require_input_digest(summary_.digest_share, *options_.expected.digest, "");
-    if (!summary_.symbol_hash.empty() && check_.get_result().symbol_hash.empty())
-      client_.store_symbols(name_, summary_.job_id, options_.symbols);
-    client_.finish_parts(name_, {summary_.job_id, summary_.digest_share, summary_.symbol_hash}, parts_);
+    commit_upload(client_, name_, check_.get_result(), options_, summary_, summary_.digest_share, parts_);
     return summary_;
   }
 
@@ -111,6 +105,7 @@ UploadSummary upload_shards(ApiClient& client, const std::string& name, std::spa
     files.push_back({shard.path, make_shard_range(shard.header.shape, shard.header.shard_index)});
   UploadCheck check(client, name, std::move(files));
   check.find_and_check_job(options.expected.job_id, options.observe_job_id);
+  options.check_job(check.get_result());
   ShardUploader uploader(client, name, check, options, observe);
   for (const ShardFile& shard : shards) uploader.upload_file(shard);
   return uploader.finish_upload();

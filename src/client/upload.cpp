@@ -53,23 +53,19 @@ class Uploader {
     });
   }
 
-  UploadSummary finish_upload(bool is_whole_input) {
-    summary_.is_whole_input = is_whole_input;
-    summary_.symbol_hash = options_.symbols.hash;
+  UploadSummary finish_upload(std::span<const Part> parts) {
+    summary_.is_whole_input = covers_all_states(parts);
     flush_group();
     requests_.drain_results();
+    // An empty part has no segment, but brings its names and tables.
+    if (parts_.empty() && !options_.symbols.hash.empty()) begin_part({.range = get_part_range(parts[0])});
     if (parts_.empty()) return summary_;
-    const FinishOptions finish{summary_.job_id, summary_.digest_share, options_.symbols.hash};
+    const std::uint64_t rows_digest = summary_.digest_share;
     const Shape& shape = parts_[0].range.shape;
-    if (parts_[0].range.first_state == 0) summary_.digest_share += digest_shape(shape);
-    // A sealed job takes no parts, and has to learn whether these are its own.
-    if (is_whole_input && options_.expected.digest && !check_.get_result().is_sealed) {
-      require_input_digest(summary_.digest_share, *options_.expected.digest,
-                           explain_digest_formula(digest_formula_, shape.symbol_count));
-    }
-    if (!finish.symbol_hash.empty() && check_.get_result().symbol_hash.empty())
-      client_.store_symbols(name_, summary_.job_id, options_.symbols);
-    client_.finish_parts(name_, finish, parts_);
+    if (parts_[0].range.first_state == 0 && parts_[0].range.row_count > 0)
+      summary_.digest_share += digest_shape(shape);
+    commit_upload(client_, name_, check_.get_result(), options_, summary_, rows_digest, parts_,
+                  explain_digest_formula(digest_formula_, shape.symbol_count));
     return summary_;
   }
 
@@ -224,6 +220,20 @@ void validate_joint_coverage(ApiClient& client, const std::string& name, std::sp
   validate_coverage(merged);
 }
 
+void commit_upload(ApiClient& client, const std::string& name, const PartCheckResult& job,
+                   const UploadOptions& options, const UploadSummary& summary, std::uint64_t rows_digest,
+                   const std::vector<FinishedPart>& parts, std::string_view digest_remedy) {
+  // A sealed job takes no parts, and has to learn whether these are its own.
+  if (summary.is_whole_input && options.expected.digest && !job.is_sealed)
+    require_input_digest(summary.digest_share, *options.expected.digest, digest_remedy);
+  FinishOptions finish{summary.job_id, rows_digest, options.symbols.hash};
+  finish.result_digest = options.result_digest;
+  if (options.identify_submission) finish.submission = options.identify_submission(summary);
+  if (!finish.symbol_hash.empty() && job.symbol_hash.empty())
+    client.store_symbols(name, summary.job_id, options.symbols);
+  client.finish_parts(name, finish, parts);
+}
+
 UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
                            const UploadOptions& options, const TransferObserver& observe) {
   std::vector<CheckedFile> files;
@@ -231,7 +241,7 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span
   UploadCheck check(client, name, std::move(files));
   check.find_and_check_job(options.expected.job_id, options.observe_job_id);
   const PartCheckResult job = check.get_result();
-  if (job.has_unknown_symbols && (job.is_sealed || job.part_count > 0)) options.check_unknown_symbols();
+  options.check_job(job);
   std::vector<PartRange> new_runs;
   for (const Part& part : parts) {
     if (!check.is_stored(get_part_range(part))) append_to_runs(new_runs, get_part_range(part));
@@ -241,7 +251,7 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span
     Uploader uploader(client, name, check, options, job.piece_version, observe);
     try {
       for (const Part& part : parts) uploader.upload_part(part, options.thread_count);
-      return uploader.finish_upload(covers_all_states(parts));
+      return uploader.finish_upload(parts);
     } catch (const JobConflictError&) {
       // Another client may have finished some members of a group, with the same rows.
       if (!uploader.has_begun() || !check.check_job(check.get_result().job_id)) throw;

@@ -58,6 +58,11 @@ std::optional<std::uint64_t> parse_digest_parameter(const RouteRequest& request,
   return found == request.query.end() ? std::nullopt : std::optional(parse_digest(found->second));
 }
 
+std::optional<std::string> find_parameter(const RouteRequest& request, const std::string& name) {
+  const auto found = request.query.find(name);
+  return found == request.query.end() ? std::nullopt : std::optional(found->second);
+}
+
 HttpResponse get_status_page(JobService& service, RouteRequest& request) {
   return make_text_response("text/html; charset=utf-8", render_status_page(service, request.query["job"]));
 }
@@ -159,10 +164,16 @@ HttpResponse list_parts(JobService& service, RouteRequest& request) {
 }
 
 HttpResponse finish_parts(JobService& service, RouteRequest& request) {
-  const FinishOptions options{.job_id = parse_job_id(request),
-                              .digest = parse_digest_parameter(request, "digest"),
-                              .symbol_hash = request.query["symbol_hash"],
-                              .is_legacy_client = request.query.contains("upload_id")};
+  FinishOptions options{.job_id = parse_job_id(request),
+                        .digest = parse_digest_parameter(request, "digest"),
+                        .symbol_hash = request.query["symbol_hash"],
+                        .is_legacy_client = request.query.contains("upload_id"),
+                        .result_digest = parse_digest_parameter(request, "result_digest")};
+  if (parse_flag(request, "submission")) {
+    options.submission = {parse_flag(request, "has_job_id"),
+                          parse_digest_parameter(request, "expect_input_digest"),
+                          find_parameter(request, "expect_symbol_hash")};
+  }
   service.finish_parts(request.job_name, options, parse_part_list(std::move(request.body)));
   return make_json_response(json::object());
 }
@@ -181,17 +192,16 @@ HttpResponse submit_job(JobService& service, RouteRequest& request) {
   }
   const auto id_bits = parse_parameter<std::uint32_t>(request, "id_bits", 32);
   if (id_bits != 32 && id_bits != 64) throw InvalidInputError("query parameter id_bits: expected 32 or 64");
-  SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
-                        .jump_mode = jump_mode->second,
-                        .min_id_width = static_cast<IdWidth>(id_bits),
-                        .priority = parse_parameter<std::int32_t>(request, "priority", 0),
-                        .changes_priority = parse_flag(request, "change_priority"),
-                        .job_id = parse_parameter<JobId>(request, "job_id", 0),
-                        .observed_job_id = parse_parameter<JobId>(request, "observed_job_id", 0),
-                        .expected_input_digest = parse_digest_parameter(request, "expect_input_digest"),
-                        .is_legacy_client = parse_flag(request, "allow_unconfirmed_upload")};
-  if (const auto hash = request.query.find("expect_symbol_hash"); hash != request.query.end())
-    options.expected_symbol_hash = hash->second;
+  const SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
+                              .jump_mode = jump_mode->second,
+                              .min_id_width = static_cast<IdWidth>(id_bits),
+                              .priority = parse_parameter<std::int32_t>(request, "priority", 0),
+                              .changes_priority = parse_flag(request, "change_priority"),
+                              .job_id = parse_parameter<JobId>(request, "job_id", 0),
+                              .observed_job_id = parse_parameter<JobId>(request, "observed_job_id", 0),
+                              .expected_input_digest = parse_digest_parameter(request, "expect_input_digest"),
+                              .expected_symbol_hash = find_parameter(request, "expect_symbol_hash"),
+                              .is_legacy_client = parse_flag(request, "allow_unconfirmed_upload")};
   return make_json_response(service.submit_job(request.job_name, options));
 }
 

@@ -45,6 +45,7 @@ std::vector<KeyMapping> list_stored_keys(const JobKeys& keys) {
           {"symbol-hash", keys.symbol_hash},
           {"refused-input", keys.refused_input},
           {"ambiguous-digest", keys.ambiguous_digest},
+          {"refused-tables", keys.refused_tables},
           {"refused-submission", keys.refused_submission}};
 }
 

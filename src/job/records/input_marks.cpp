@@ -4,13 +4,14 @@
 
 namespace dfamin {
 
-void write_refusal(EtcdClient& etcd, Job job, const Refusal& refusal, bool is_digest_ambiguous) {
+void write_refusal(EtcdClient& etcd, Job job, const Refusal& refusal, DigestAmbiguity ambiguity) {
   const JobKeys keys(job.name);
   const bool is_sealed_submission = refusal.is_submission && job.record.state != JobState::kUploading;
   const std::string& reason_key = is_sealed_submission ? keys.refused_submission : keys.upload_error;
   const std::string value = encode_record({{"reason", truncate_message(refusal.reason)}});
   std::vector operations{make_put(refusal.is_different_input ? keys.refused_input : reason_key, value)};
-  if (is_digest_ambiguous) operations.push_back(make_put(keys.ambiguous_digest, value));
+  if (ambiguity == DigestAmbiguity::kTables) operations.push_back(make_put(keys.refused_tables, value));
+  if (ambiguity == DigestAmbiguity::kCollision) operations.push_back(make_put(keys.ambiguous_digest, value));
   write_refusal_keys(etcd, job, std::move(operations));
 }
 

@@ -6,8 +6,15 @@
 
 namespace dfamin {
 
-/// `is_digest_ambiguous` is as in Job, and is never reset.
-void write_refusal(EtcdClient& etcd, Job job, const Refusal& refusal, bool is_digest_ambiguous = false);
+/// What a refused input may share with the job's own. It is never reset.
+enum class DigestAmbiguity : std::uint8_t {
+  kNone,
+  kTables,     ///< The digest, because only the symbol names or tables differ.
+  kCollision,  ///< The digest, although the rows differ, and so perhaps the full digest.
+};
+
+void write_refusal(EtcdClient& etcd, Job job, const Refusal& refusal,
+                   DigestAmbiguity ambiguity = DigestAmbiguity::kNone);
 
 /// Implements JobService::record_refusal.
 void record_reported_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal);

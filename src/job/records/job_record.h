@@ -323,6 +323,7 @@ struct Job {
   std::string upload_error;      ///< The reason of any other Refusal since the latest upload began, or empty.
   std::string refused_submission;       ///< Why the latest submission of a sealed job failed, or empty.
   bool is_digest_ambiguous = false;     ///< A refused input may have the digest of the job's own.
+  bool has_digest_collision = false;    ///< Such an input may have had other rows.
   bool has_unconfirmed_upload = false;  ///< Under release 0.4.0, an upload died before it was compared.
   Revision upload_revision = 0;  ///< Of the latest refusal, `data_status`, or activity of an uploading job.
   int data_status = 0;           ///< See record_data_status.

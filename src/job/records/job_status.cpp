@@ -133,6 +133,7 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
       {"refused_input", include_if(!refused_input.empty(), refused_input)},
       {"refused_submission", include_if(!job.refused_submission.empty(), job.refused_submission)},
       {"is_digest_ambiguous", job.is_digest_ambiguous},
+      {"has_digest_collision", job.has_digest_collision},
       {"requires_job_id", record.requires_job_id},
       {"records_symbol_names", record.records_symbol_names},
       {"digest_formula", record.digest_formula},

@@ -52,7 +52,8 @@ void attach_refusals(Job& job, std::span<const KeyValue> entries) {
       continue;
     }
     if (entry->key == keys.data_status) job.data_status = fields.at("data_status");
-    if (entry->key == keys.ambiguous_digest) job.is_digest_ambiguous = true;
+    if (entry->key == keys.ambiguous_digest) job.is_digest_ambiguous = job.has_digest_collision = true;
+    if (entry->key == keys.refused_tables) job.is_digest_ambiguous = true;
     if (entry->key == keys.refused_input) job.refused_input = fields.at("reason");
     if (entry->key == keys.refused_submission) job.refused_submission = fields.at("reason");
     if (entry->key == keys.upload_error) job.upload_error = fields.at("reason");
@@ -81,6 +82,7 @@ JobKeys::JobKeys(const std::string& name)
       refusal_prefix(kRefusalPrefix + name + "/"),
       refused_input(refusal_prefix + "input"),
       ambiguous_digest(refusal_prefix + "digest"),
+      refused_tables(refusal_prefix + "tables"),
       data_status(refusal_prefix + "data"),
       refused_submission(refusal_prefix + "submission"),
       upload_error(refusal_prefix + "upload"),

@@ -53,9 +53,10 @@ struct JobKeys {
   std::string idle_time;  ///< See UploadExpiry.
   std::string hash_key;   ///< The RowHashKey of a job that a release before 0.5.0 created.
   std::string
-      refusal_prefix;  ///< Of the next seven. They are not in the record, where a change would end the epoch.
+      refusal_prefix;  ///< Of the next eight. They are not in the record, where a change would end the epoch.
   std::string refused_input;
-  std::string ambiguous_digest;  ///< Exists if Job::is_digest_ambiguous.
+  std::string ambiguous_digest;  ///< Exists if Job::has_digest_collision.
+  std::string refused_tables;    ///< Exists after a refusal with DigestAmbiguity::kTables.
   std::string data_status;
   std::string refused_submission;
   std::string upload_error;

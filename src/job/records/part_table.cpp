@@ -74,8 +74,7 @@ std::vector<SegmentReceipt> read_saved_receipts(EtcdClient& etcd, const std::str
   return receipts;
 }
 
-std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
-  std::vector<PartRecord> parts = read_part_records(etcd, job.name);
+void require_covering_parts(EtcdClient& etcd, const Job& job, std::span<const PartRecord> parts) {
   std::vector<PartRange> runs;
   for (const PartRecord& part : parts) append_to_runs(runs, part.range);
   // The first two runs show the first gap.
@@ -96,6 +95,11 @@ std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
     read_job(etcd, job.name, job.id);
     throw;
   }
+}
+
+std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
+  std::vector<PartRecord> parts = read_part_records(etcd, job.name);
+  require_covering_parts(etcd, job, parts);
   return parts;
 }
 

@@ -26,6 +26,7 @@ struct PartRecord {
   std::uint64_t extra_patch_count = 0;  ///< See estimate_extra_patch_count. Likewise.
   /// Of a shard file. Its `patch_count` is that of its records, and its `run_count` that of its entries.
   IdSketch ids;
+  std::string result_digest;  ///< FinishOptions::result_digest in hexadecimal, or empty.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_state, end_state, piece_count,
@@ -33,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRange, segment, offset, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
                                                 is_hashed, digest, hash, members, member_list, run_count,
-                                                extra_patch_count, ids)
+                                                extra_patch_count, ids, result_digest)
 
 /// In ascending order, and without their `members`.
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name);
@@ -49,8 +50,12 @@ std::vector<SegmentReceipt> parse_saved_receipts(const nlohmann::json& batch);
 std::vector<SegmentReceipt> read_saved_receipts(EtcdClient& etcd, const std::string& name,
                                                 const PartRange& part);
 
-/// As read_part_records, so they may be those of a later job of the same name. Throws InvalidInputError if
-/// they leave a gap, or then JobNotFoundError.
+/// `parts` are disjoint and ascend. Throws InvalidInputError if they leave a gap, or then JobNotFoundError if
+/// `job` was deleted.
+void require_covering_parts(EtcdClient& etcd, const Job& job, std::span<const PartRecord> parts);
+
+/// As read_part_records, so they may be those of a later job of the same name. Applies
+/// require_covering_parts.
 std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job);
 
 /// Moves the `members` of `parts` into segments that last as long as the job's result, and returns when those

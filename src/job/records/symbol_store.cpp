@@ -24,14 +24,23 @@ Operation make_symbol_content_update(const JobKeys& keys, const std::string& has
   return make_put(keys.symbol_content_prefix + hash, encode_record({{"segment", segment}}));
 }
 
-Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash) {
-  return make_put(keys.symbol_hash, encode_record({{"hash", hash}}));
+Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash, bool is_whole_input) {
+  return make_put(keys.symbol_hash, encode_record({{"hash", hash}, {"is_whole_input", is_whole_input}}));
 }
 
 std::string decode_symbol_hash(const KeyValue& entry) { return decode_record(entry.value).at("hash"); }
 
+bool has_symbols_of_whole_input(EtcdClient& etcd, const Job& job) {
+  const std::optional<KeyValue> entry = etcd.get_key(JobKeys(job.name).symbol_hash);
+  return entry && decode_record(entry->value).value("is_whole_input", true);
+}
+
+bool has_stored_symbols(EtcdClient& etcd, const Job& job, const std::string& hash) {
+  return etcd.get_key(JobKeys(job.name).symbol_content_prefix + hash).has_value();
+}
+
 void require_stored_symbols(EtcdClient& etcd, const Job& job, const std::string& hash) {
-  if (etcd.get_key(JobKeys(job.name).symbol_content_prefix + hash)) return;
+  if (has_stored_symbols(etcd, job, hash)) return;
   read_job(etcd, job.name, job.id);
   throw InvalidInputError(
       fmt::format("job {} has no symbol names with the symbol_hash {:.64}", job.name, hash));

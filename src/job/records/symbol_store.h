@@ -15,9 +15,15 @@ SegmentRef write_symbol_segment(SegmentStore& store, const JobSymbols& symbols);
 /// Records `segment` as that of the names with `hash`.
 Operation make_symbol_content_update(const JobKeys& keys, const std::string& hash, const SegmentRef& segment);
 
-/// Gives the job the names with `hash`.
-Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash);
+/// Gives the job the names with `hash`. `is_whole_input` says that they come with all its states.
+Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash, bool is_whole_input);
 std::string decode_symbol_hash(const KeyValue& entry);
+
+/// Returns `is_whole_input` of the job's names. True if a release before 0.6.0 recorded them.
+bool has_symbols_of_whole_input(EtcdClient& etcd, const Job& job);
+
+/// Whether names with `hash` were stored for `job`, which need not have got them.
+bool has_stored_symbols(EtcdClient& etcd, const Job& job, const std::string& hash);
 
 /// Throws InvalidInputError unless names with `hash` were stored for `job`.
 void require_stored_symbols(EtcdClient& etcd, const Job& job, const std::string& hash);

@@ -4,33 +4,48 @@
 
 #include "api/input_check.h"
 #include "api/job_service.h"
+#include "automaton/digest.h"
 #include "job/records/input_marks.h"
 #include "job/records/job_table.h"
+#include "job/records/symbol_store.h"
 #include "job/transfer/input_identity.h"
 
 namespace dfamin {
 namespace {
 
 [[noreturn]] void refuse_input(const NodeContext& node, const Job& job, std::string_view difference,
-                               bool is_digest_ambiguous = false) {
+                               DigestAmbiguity ambiguity = DigestAmbiguity::kNone) {
   // A sealed job takes a whole input however it is divided.
   if (job.record.state == JobState::kUploading &&
       read_job(node.etcd, job.name, job.id).revision != job.revision)
     throw JobChangedError();
   const std::string reason = describe_different_input(job.name, difference);
-  write_refusal(node.etcd, job, {/*is_different_input=*/true, reason}, is_digest_ambiguous);
+  write_refusal(node.etcd, job, {/*is_different_input=*/true, reason}, ambiguity);
   throw JobConflictError(reason);
 }
 
+[[noreturn]] void refuse_rows(const NodeContext& node, const Job& job, std::string_view difference,
+                              bool may_have_equal_digest) {
+  refuse_input(node, job, difference,
+               may_have_equal_digest ? DigestAmbiguity::kCollision : DigestAmbiguity::kNone);
+}
+
 /// As read_neighboring_parts, but with the `members` of the parts. Updates the `symbol_hash` of an uploading
-/// `job`.
+/// `job`, and compares its parts with `result_digest`.
 NeighboringParts find_neighboring_parts(const UploadContext& context, Job& job,
-                                        const std::vector<PartRange>& ranges) {
+                                        const std::vector<PartRange>& ranges,
+                                        std::optional<std::uint64_t> result_digest = {}) {
   NeighboringParts parts;
   if (job.record.state == JobState::kUploading) {
     UploadReply reply = context.coordinator.run_action(job, FindParts{ranges});
     job.symbol_hash = reply.symbol_hash;
     parts = std::move(reply.parts);
+    if (result_digest && !reply.result_digest.empty() &&
+        reply.result_digest != format_digest(*result_digest)) {
+      refuse_input(context.node, job,
+                   fmt::format("the .dfz parts belong to different results, {} and {}", reply.result_digest,
+                               format_digest(*result_digest)));
+    }
   } else if (!ranges.empty()) {
     parts = read_neighboring_parts(context.node.etcd, job.name, ranges);
   }
@@ -85,8 +100,8 @@ void compare_whole_input(const NodeContext& node, const Job& job, const PartList
   RowHash hash;
   for (const FinishedPart* part : parts) hash += part->hash;
   if (hash == total.hash) return;
-  refuse_input(node, job, describe_different_content({.row_count = records.back().range.get_end_state()}),
-               digest == total.digest);
+  refuse_rows(node, job, describe_different_content({.row_count = records.back().range.get_end_state()}),
+              digest == total.digest);
 }
 
 /// Compares parts, in ascending order, with the stored ones of the same ranges.
@@ -121,8 +136,8 @@ class PartComparison {
     // A member of a group has no digest of its own.
     const bool has_weak_digest =
         job_.record.digest_formula == DigestFormula::kSeeded && has_weak_seed(last_range_.shape.symbol_count);
-    refuse_input(node_, job_, difference_,
-                 digest && uncompared_row_count_ == 0 ? digest == digest_ : has_weak_digest);
+    refuse_rows(node_, job_, difference_,
+                digest && uncompared_row_count_ == 0 ? digest == digest_ : has_weak_digest);
   }
 
  private:
@@ -173,12 +188,12 @@ PartCheckResult check_part_headers(const UploadContext& context, Job job, const 
 }
 
 NewParts select_new_parts(const UploadContext& context, Job& job, const PartList& parts,
-                          std::optional<std::uint64_t> digest) {
+                          const FinishOptions& options) {
   const NodeContext& node = context.node;
   NewParts selected;
   if (parts.empty()) find_neighboring_parts(context, job, {});
   if (job.record.state != JobState::kUploading && is_whole_input(parts) && !parts[0]->range.is_shard()) {
-    compare_whole_input(node, job, parts, digest);
+    compare_whole_input(node, job, parts, options.digest);
     return selected;
   }
   PartComparison comparison(node, job);
@@ -186,7 +201,7 @@ NewParts select_new_parts(const UploadContext& context, Job& job, const PartList
     const auto batch = std::span(parts).subspan(first, std::min(kMaxCheckedPartCount, parts.size() - first));
     std::vector<PartRange> ranges(batch.size());
     std::ranges::transform(batch, ranges.begin(), &FinishedPart::range);
-    NeighboringParts stored = find_neighboring_parts(context, job, ranges);
+    NeighboringParts stored = find_neighboring_parts(context, job, ranges, options.result_digest);
     require_equal_header(node, job, stored.first_part, ranges[0]);
     for (std::size_t index = 0; index < batch.size(); ++index) {
       if (PartRecord* record = stored.find_overlap(ranges[index])) {
@@ -197,21 +212,29 @@ NewParts select_new_parts(const UploadContext& context, Job& job, const PartList
     }
     selected.stored_count = stored.total_count;
   }
-  comparison.require_equal_rows(digest);
+  comparison.require_equal_rows(options.digest);
   return selected;
 }
 
-bool check_symbol_names(const NodeContext& node, const Job& job, const std::string& symbol_hash,
-                        bool repeats_whole_input) {
-  if (symbol_hash == job.symbol_hash || (symbol_hash.empty() && !repeats_whole_input)) return false;
-  const bool is_final =
-      job.record.records_symbol_names && (repeats_whole_input || job.record.state != JobState::kUploading);
-  if (job.symbol_hash.empty() && !is_final) return true;
-  // The digest does not cover the names.
+bool check_symbol_names(const NodeContext& node, const Job& job, const PartList& parts, bool has_new_parts,
+                        const FinishOptions& options) {
+  if (options.symbol_hash == job.symbol_hash) return false;
+  // A whole input states that it has no other names than its own. Not so if the job's ID identifies the
+  // input, or if the job's release stored no names.
+  const bool is_exact =
+      is_whole_input(parts) && !job.record.requires_job_id && job.record.records_symbol_names;
+  if (options.symbol_hash.empty()) {
+    // Names that came with some of the parts may have come after this very upload.
+    const bool expects_no_names = options.submission && options.submission->symbol_hash.value_or("").empty();
+    if (!is_exact || !(expects_no_names || has_symbols_of_whole_input(node.etcd, job))) return false;
+  } else if (job.symbol_hash.empty()) {
+    const bool is_uploading = job.record.state == JobState::kUploading;
+    if (!job.record.records_symbol_names || (is_uploading && (has_new_parts || !is_exact))) return true;
+  }
   refuse_input(
       node, job,
       job.symbol_hash.empty() ? "it has no symbol names or tables" : "it has other symbol names or tables",
-      /*is_digest_ambiguous=*/true);
+      DigestAmbiguity::kTables);
 }
 
 bool is_whole_input(const PartList& parts) {

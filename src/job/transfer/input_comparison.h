@@ -25,16 +25,15 @@ struct NewParts {
   std::size_t stored_count = 0;  ///< Of all parts of the job.
 };
 
-/// Returns those of `parts` that are not stored. `digest` is digest_rows of all of them. A group of which
-/// only some members are stored is a conflict that is not recorded, since the client resolves it. Updates the
-/// `symbol_hash` of an uploading `job`.
+/// Returns those of `parts` that are not stored. A group of which only some members are stored is a conflict
+/// that is not recorded, since the client resolves it. Updates the `symbol_hash` of an uploading `job`.
 NewParts select_new_parts(const UploadContext& context, Job& job, const PartList& parts,
-                          std::optional<std::uint64_t> digest);
+                          const FinishOptions& options);
 
-/// Returns whether `job` has yet to get the names with `symbol_hash`, which is empty for none. Some parts of
-/// an input may come without names, unlike a whole one, which `repeats_whole_input` says that the job has.
-bool check_symbol_names(const NodeContext& node, const Job& job, const std::string& symbol_hash,
-                        bool repeats_whole_input);
+/// Returns whether `job` has yet to get the names and tables of an upload of `parts`. An upload that passes
+/// also passes when it is repeated.
+bool check_symbol_names(const NodeContext& node, const Job& job, const PartList& parts, bool has_new_parts,
+                        const FinishOptions& options);
 
 /// Whether `parts` have all states of their header.
 bool is_whole_input(const PartList& parts);

@@ -2,39 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
-#include "api/input_check.h"
-#include "automaton/digest.h"
 #include "engine/input_statistics.h"
 #include "grouping/grouping_resources.h"
 #include "job/records/input_marks.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
 #include "job/records/part_table.h"
+#include "job/records/symbol_store.h"
 #include "job/scheduler/job_demand.h"
 #include "job/scheduler/planning.h"
-#include "job/transfer/input_identity.h"
+#include "job/transfer/submitted_input.h"
 
 namespace dfamin {
 namespace {
-
-/// Requires that `parts` cover all states. Checks the expectation of `options`.
-std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std::span<PartRecord> parts,
-                                   const SubmitOptions& options) {
-  hash_stored_parts(node, job, parts);
-  const std::uint64_t digest = sum_input_digest(parts);
-  if (options.expected_input_digest) {
-    const std::string remedy =
-        job.record.state == JobState::kUploading
-            ? fmt::format("; if the expected digest is right, delete the job {} and upload the right parts",
-                          job.name)
-            : fmt::format(", or job {} is that of another input", job.name);
-    require_input_digest(
-        digest, *options.expected_input_digest,
-        fmt::format("{}{}", remedy,
-                    explain_digest_formula(job.record.digest_formula, parts[0].range.shape.symbol_count)));
-  }
-  return digest;
-}
 
 /// Counts a healthy node that does not answer like this one.
 std::vector<std::uint64_t> estimate_free_disk_bytes(StatusPoller& poller, const ClusterView& view) {
@@ -81,37 +61,6 @@ Dataset read_readable_segments(JobStore& store, std::span<const PartRecord> part
   std::ranges::transform(segments, references.begin(), &DatasetSegment::segment);
   require_readable_input(store, references);
   return segments;
-}
-
-/// Returns the hash of the symbol names that the job must have, or nothing for any. Throws InvalidInputError
-/// unless `options` identify an input. Its digest is compared later.
-std::optional<std::string> identify_input(const Job& job, const SubmitOptions& options) {
-  if (!job.refused_input.empty() && (!options.expected_input_digest || job.is_digest_ambiguous))
-    reject_ambiguous_job(job.name, job.refused_input, job.is_digest_ambiguous);
-  if (options.job_id != 0 && job.record.requires_job_id) return options.expected_symbol_hash;
-  if (options.job_id != 0 && options.is_legacy_client && job.legacy_symbol_hash)
-    return job.legacy_symbol_hash;
-  if (options.expected_input_digest) return options.expected_symbol_hash.value_or("");
-  reject_unidentified_input(job.name, options.job_id == 0 || options.is_legacy_client
-                                          ? "the submission does not identify its own"
-                                          : "its ID identifies none, because `create` did not make it");
-}
-
-/// The digest does not cover the names. A release before 0.4.0 stored none, whatever the input had.
-void require_symbol_hash(const Job& job, const std::optional<std::string>& expected_hash) {
-  if (!expected_hash || expected_hash == job.symbol_hash) return;
-  if (job.symbol_hash.empty() && !job.record.records_symbol_names) return;
-  if (expected_hash->empty()) {
-    throw InvalidInputError(
-        fmt::format("job {0} has symbol names or tables, which no digest covers; if they are those of this "
-                    "input, pass them with "
-                    "--symbol-table (an upload of AT&T text saves it as {0}.syms), --label-table and "
-                    "--byte-classes, or pass the --job-id of `dfamin create`",
-                    job.name));
-  }
-  throw InvalidInputError(describe_different_input(job.name, job.symbol_hash.empty()
-                                                                 ? "it has no symbol names or tables"
-                                                                 : "it has other symbol names or tables"));
 }
 
 /// For shard files, the statistics are a guess of the rows that they stand for.
@@ -165,15 +114,20 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
 void seal_identified_input(const NodeContext& node, StatusPoller& poller, RequestStores& stores, Job& job,
                            const SubmitOptions& options) {
   const JobKeys keys(job.name);
-  const std::optional<std::string> symbol_hash = identify_input(job, options);
+  const std::optional<std::string> symbol_hash =
+      identify_input(job, options.get_input(),
+                     options.is_legacy_client && options.job_id != 0 ? job.legacy_symbol_hash : std::nullopt);
   while (job.record.state == JobState::kUploading) {
     // The update below proves that these are the parts of `job`.
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
-    const std::uint64_t input_digest = compute_input_digest(node, job, parts, options);
+    const std::uint64_t input_digest = compute_input_digest(node, job, parts, options.expected_input_digest);
     // The last part may have brought names since `job` was read.
     if (symbol_hash.value_or(job.symbol_hash) != job.symbol_hash)
       job.symbol_hash = read_job(node.etcd, job.name, job.id).symbol_hash;
-    require_symbol_hash(job, symbol_hash);
+    const bool adopts_tables = job.record.requires_job_id && options.get_input().has_job_id &&
+                               job.symbol_hash.empty() && !symbol_hash.value_or("").empty() &&
+                               has_stored_symbols(node.etcd, job, *symbol_hash);
+    if (!adopts_tables) require_job_symbols(job, symbol_hash);
     JobRecord record = job.record;
     record.state = JobState::kQueued;
     record.specification =
@@ -181,7 +135,7 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
     record.specification.input_digest = input_digest;
     record.specification.has_input_digest = true;
     record.specification.has_metadata_segments =
-        !job.symbol_hash.empty() ||
+        adopts_tables || !job.symbol_hash.empty() ||
         std::ranges::any_of(parts, [](const PartRecord& part) { return part.member_list.size > 0; });
     record.specification.requested_worker_count = options.worker_count;
     record.specification.jump_mode = options.jump_mode;
@@ -190,6 +144,8 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
     record.submitted_at = get_unix_time();
     JobUpdate update{.record = record, .operations = {make_delete_prefix(keys.receipt_prefix)}};
     if (job.has_unconfirmed_upload) update.operations.push_back(keys.make_confirmation());
+    if (adopts_tables)
+      update.operations.push_back(make_symbol_hash_update(keys, *symbol_hash, /*is_whole_input=*/false));
     // Unlike its parts, a job's names can still change: from none to some.
     if (job.symbol_hash.empty()) update.conditions.push_back(compare_create_revision(keys.symbol_hash, 0));
     if (update_job(node.etcd, job, std::move(update)) == UpdateOutcome::kApplied) {
@@ -204,9 +160,9 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
   require_not_abandoned(job);
   if (options.expected_input_digest) {
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
-    compute_input_digest(node, job, parts, options);
+    compute_input_digest(node, job, parts, options.expected_input_digest);
   }
-  require_symbol_hash(job, symbol_hash);
+  require_job_symbols(job, symbol_hash);
   confirm_input(node.etcd, job);
 }
 

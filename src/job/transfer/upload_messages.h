@@ -8,7 +8,7 @@
 
 namespace dfamin {
 
-/// Sets `parts`, `symbol_hash` and `has_symbols` of the reply. A sealed job shows no parts.
+/// Sets `parts`, `symbol_hash`, `result_digest` and `has_symbols` of the reply. A sealed job shows no parts.
 struct FindParts {
   std::vector<PartRange> ranges;  ///< As for read_neighboring_parts.
   std::string symbol_hash;
@@ -35,6 +35,7 @@ struct AddSymbols {
 struct AddParts {
   std::vector<PartRecord> parts;  ///< At most kMaxCheckedPartCount disjoint ones of one shape.
   std::string symbol_hash;        ///< Unless it is empty, the job gets these names, or must have them.
+  bool is_whole_input = false;    ///< See make_symbol_hash_update.
 };
 
 /// Precedes a change of the job's record, which discards the unsaved receipts.
@@ -62,6 +63,7 @@ struct UploadReply {
   bool has_symbols = false;  ///< The names with FindParts::symbol_hash are known to be stored.
   std::vector<SegmentReceipt> unsaved_receipts;
   bool has_saved_receipts = false;
+  std::string result_digest;  ///< Of those parts of the job that have one.
 };
 
 }  // namespace dfamin

@@ -1,8 +1,10 @@
 #include "job/transfer/upload_service.h"
 
+#include "api/input_check.h"
 #include "api/job_name.h"
 #include "api/part_ranges.h"
 #include "api/protocol.h"
+#include "automaton/digest.h"
 #include "automaton/stored_numbers.h"
 #include "job/records/job_lifecycle.h"
 #include "job/records/legacy_submission.h"
@@ -10,6 +12,7 @@
 #include "job/scheduler/planning.h"
 #include "job/transfer/input_identity.h"
 #include "job/transfer/segment_validation.h"
+#include "job/transfer/submitted_input.h"
 
 namespace dfamin {
 namespace {
@@ -190,6 +193,7 @@ void UploadService::store_symbols(const std::string& name, JobId job_id, const J
   validate_job_symbols(symbols);
   serve_upload(name, job_id, [&](const std::optional<Job>& mirrored) {
     const Job job = mirrored ? *mirrored : read_active_job(node_.etcd, name, job_id);
+    if (!job.record.records_symbol_names && symbols.has_tables()) reject_tables_of_old_job(name);
     if (coordinator_.run_action(job, FindParts{.symbol_hash = symbols.hash}).has_symbols) return;
     const SegmentRef segment = write_symbol_segment(*stores_.open_store(job, Retention::kResult), symbols);
     coordinator_.run_action(job, AddSymbols{symbols.hash, segment});
@@ -211,7 +215,10 @@ void UploadService::finish_parts(const std::string& name, const FinishOptions& o
   serve_upload(name, job_id, [&](const std::optional<Job>& mirrored) {
     Job job = mirrored ? *mirrored : read_active_job(node_.etcd, name, job_id);
     job_id = job.id;
-    record_parts(job, sorted, options, records);
+    // A client of 0.5.0 sends no part before a submission, which may yet be refused. The seal adopts its
+    // tables.
+    record_parts(job, sorted, options, /*only_compares=*/parts.empty() && job.record.requires_job_id,
+                 records);
     if (options.is_legacy_client && is_whole_input(sorted))
       record_legacy_upload(node_.etcd, job, options.symbol_hash);
   });
@@ -258,25 +265,32 @@ void UploadService::assemble_records(const Job& job, const PartList& parts, Reco
 }
 
 void UploadService::record_parts(Job& job, const PartList& parts, const FinishOptions& options,
-                                 RecordMap& records) const {
-  const NewParts selected = select_new_parts(context_, job, parts, options.digest);
+                                 bool only_compares, RecordMap& records) const {
+  const NewParts selected = select_new_parts(context_, job, parts, options);
   const bool is_sealed = job.record.state != JobState::kUploading;
   // Proves that the stored parts are those of this job. For an uploading job, AddParts does.
   if (is_sealed) job = read_active_job(node_.etcd, job.name, job.id);
   if (!selected.parts.empty()) validate_part_count(job.name, selected.stored_count + selected.parts.size());
-  const bool adds_names =
-      check_symbol_names(node_, job, options.symbol_hash, selected.parts.empty() && is_whole_input(parts));
-  if (is_sealed && !adds_names && selected.parts.empty()) return;
+  const bool adds_names = check_symbol_names(node_, job, parts, !selected.parts.empty(), options);
+  if (only_compares || (is_sealed && !adds_names && selected.parts.empty())) return;
   if (adds_names && !coordinator_.run_action(job, FindParts{.symbol_hash = options.symbol_hash}).has_symbols)
     require_stored_symbols(node_.etcd, job, options.symbol_hash);
   assemble_records(job, selected.parts, records);
-  auto part = selected.parts.begin();
+  std::vector<PartRecord> new_records;
+  for (const FinishedPart* part : selected.parts) {
+    new_records.push_back(records.at(part->range.first_state));
+    if (options.result_digest) new_records.back().result_digest = format_digest(*options.result_digest);
+  }
+  if (options.submission && (adds_names || !new_records.empty()))
+    require_submitted_parts(node_, job, new_records, adds_names ? options.symbol_hash : job.symbol_hash,
+                            *options.submission);
+  auto record = new_records.begin();
   do {
-    AddParts addition{.symbol_hash = options.symbol_hash};
-    for (; part != selected.parts.end() && addition.parts.size() < kMaxCheckedPartCount; ++part)
-      addition.parts.push_back(records.at((*part)->range.first_state));
+    AddParts addition{.symbol_hash = options.symbol_hash, .is_whole_input = is_whole_input(parts)};
+    for (; record != new_records.end() && addition.parts.size() < kMaxCheckedPartCount; ++record)
+      addition.parts.push_back(std::move(*record));
     coordinator_.run_action(job, std::move(addition));
-  } while (part != selected.parts.end());
+  } while (record != new_records.end());
 }
 
 }  // namespace dfamin

@@ -37,7 +37,8 @@ class UploadService {
   /// Adds those of `parts` that `records` lacks, with durable manifests and member lists.
   void assemble_records(const Job& job, const PartList& parts, RecordMap& records) const;
   /// Adds the new ones of `parts`, and the symbol names. `records` are those of earlier attempts.
-  void record_parts(Job& job, const PartList& parts, const FinishOptions& options, RecordMap& records) const;
+  void record_parts(Job& job, const PartList& parts, const FinishOptions& options, bool only_compares,
+                    RecordMap& records) const;
 
   NodeContext node_;
   RequestStores& stores_;

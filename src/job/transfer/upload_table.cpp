@@ -30,9 +30,7 @@ UploadTable::UploadTable(EtcdClient& etcd, std::span<const std::vector<KeyValue>
   if (job_.record.state != JobState::kUploading) return;
   if (!entries[kFirstPartRead].empty()) {
     visit_part_records(etcd, job_.name, 0, [&](const nlohmann::json& fields) {
-      auto part = fields.get<PartRecord>();
-      const StateNumber end_state = part.range.get_end_state();
-      parts_.emplace_hint(parts_.end(), end_state, std::move(part));
+      insert_part(fields.get<PartRecord>());
       return true;
     });
   }
@@ -76,7 +74,8 @@ void UploadTable::write_receipts(WriteBudget& budget) {
 UploadReply UploadTable::find_parts(const FindParts& query) const {
   UploadReply reply{.parts = {.total_count = parts_.size()},
                     .symbol_hash = job_.symbol_hash,
-                    .has_symbols = has_symbols(query.symbol_hash)};
+                    .has_symbols = has_symbols(query.symbol_hash),
+                    .result_digest = result_digest_};
   if (!parts_.empty()) reply.parts.first_part = parts_.begin()->second.range;
   std::vector<PartRecord>& records = reply.parts.records;
   for (const PartRange& range : query.ranges) {
@@ -120,6 +119,7 @@ UploadOutcome UploadTable::add_parts(AddParts addition, WriteBudget& budget) {
   const auto is_conflicting = [&](const PartRecord& part) {
     return job_.record.state != JobState::kUploading || find_overlap(part.range) != nullptr ||
            (!parts_.empty() && !parts_.begin()->second.range.has_shape_of(part.range)) ||
+           (!result_digest_.empty() && !part.result_digest.empty() && part.result_digest != result_digest_) ||
            parts_.size() + addition.parts.size() > kMaxPartCount;
   };
   const bool changes_names = !addition.symbol_hash.empty() && addition.symbol_hash != job_.symbol_hash;
@@ -128,18 +128,24 @@ UploadOutcome UploadTable::add_parts(AddParts addition, WriteBudget& budget) {
 
   if (changes_names) {
     job_.symbol_hash = addition.symbol_hash;
-    add_write(make_symbol_hash_update(keys_, job_.symbol_hash), budget);
+    add_write(make_symbol_hash_update(keys_, job_.symbol_hash, addition.is_whole_input), budget);
   }
   for (PartRecord& part : addition.parts) {
     const PartRange range = part.range;
     add_write(make_put(keys_.get_part_key(range.get_end_state()), encode_record(part)), budget);
     if (saved_receipt_states_.erase(range.first_state) > 0)
       add_write(make_delete_prefix(keys_.get_receipt_prefix(range.first_state)), budget);
-    parts_.emplace(range.get_end_state(), std::move(part));
+    insert_part(std::move(part));
   }
   unsaved_receipts_.remove_if([&](const ReceiptBatch& batch) { return find_overlap(batch.part) != nullptr; });
   write_activity(budget);
   return UploadOutcome::kDone;
+}
+
+void UploadTable::insert_part(PartRecord part) {
+  if (!part.result_digest.empty()) result_digest_ = part.result_digest;
+  const StateNumber end_state = part.range.get_end_state();
+  parts_.emplace(end_state, std::move(part));
 }
 
 const PartRecord* UploadTable::find_overlap(const PartRange& range) const {

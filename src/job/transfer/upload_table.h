@@ -55,6 +55,7 @@ class UploadTable {
   void add_receipt(AddReceipt addition);
   void add_symbols(const AddSymbols& symbols, WriteBudget& budget);
   UploadOutcome add_parts(AddParts addition, WriteBudget& budget);
+  void insert_part(PartRecord part);
   /// Returns the first part that overlaps `range`, or null.
   const PartRecord* find_overlap(const PartRange& range) const;
   bool has_symbols(const std::string& hash) const;
@@ -64,6 +65,7 @@ class UploadTable {
   Job job_;
   JobKeys keys_;
   absl::btree_map<StateNumber, PartRecord> parts_;  ///< By end state.
+  std::string result_digest_;                       ///< Of those `parts_` that have one.
   std::set<std::string> added_symbol_hashes_;
   std::set<StateNumber> saved_receipt_states_;  ///< The first states of the parts with receipts in etcd.
   std::list<ReceiptBatch> unsaved_receipts_;    ///< Oldest first.

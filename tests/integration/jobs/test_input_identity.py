@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from support.api_requests import WHOLE_PART, post_json
-from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
+from support.earlier_releases import run_old_client
 from support.job_steps import create_job
 from support.local_cluster import TIMEOUT_SECONDS, LocalCluster
 from support.part_files import encode_table, write_parts
@@ -28,14 +28,6 @@ def inputs(tmp_path, monkeypatch):
     paths = write_parts(tmp_path, [encode_table([target], first_state=state)
                                    for target in range(2) for state in range(2)])
     return paths[:2], paths[2:]
-
-
-def run_old_client(cluster, *arguments, exit_code=0, release="0.4.0"):
-    binary = find_release_binary(release) or pytest.skip(MISSING_BINARY_MESSAGE)
-    process = subprocess.run([binary, *map(str, arguments)], env=cluster.environment, text=True,
-                             capture_output=True, timeout=TIMEOUT_SECONDS)
-    assert process.returncode == exit_code, process.stderr
-    return process
 
 
 def fail_replacement(cluster, job_name, inputs, failure):

@@ -1,0 +1,13 @@
+# A refused submit kept its byte classes
+
+Found by a tester, which is a model. `submit --job-id --byte-classes` with a wrong digest exited with 2, but the job had the classes: the corrected command was refused, and one without the option got a result with the stale classes.
+
+**Cause.** The client committed the table before the node compared the digest and the coverage. A `submit` with inputs did the same with its parts and tables.
+
+**Fix.** Without inputs, the client stores only the content, and the transaction that seals the job adopts its hash. With inputs, the request that adds them carries the submission's expectations, and the node applies the checks of the seal first.
+A client of 0.5.0 gets the first of these too: a created job ignores its request to add tables without parts.
+
+**Cost.** A `submit` with some of the parts reads the job's part records twice. A `submit` without inputs makes one more request, for the version of the cluster.
+A `submit` with inputs that the cluster has no capacity for still leaves them uploaded.
+
+**Test.** `test_refused_submit_stores_no_byte_classes`, `test_commands_agree_with_the_model`.

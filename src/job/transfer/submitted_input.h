@@ -1,0 +1,28 @@
+// Whether a job has the input that a submission identifies. The functions change no job, and throw
+// InvalidInputError for a refusal.
+#pragma once
+
+#include "job/node_context.h"
+#include "job/records/part_table.h"
+
+namespace dfamin {
+
+/// Returns the hash of the names and tables that the job must have, or nothing for any. The digest is
+/// compared later. `legacy_hash` identifies the input of a client of 0.4.0: see legacy_submission.h.
+std::optional<std::string> identify_input(const Job& job, const SubmittedInput& input,
+                                          const std::optional<std::string>& legacy_hash = {});
+
+/// `expected_hash` comes from identify_input.
+void require_job_symbols(const Job& job, const std::optional<std::string>& expected_hash);
+
+/// Requires that `parts` cover all states. Compares their digest with `expected_digest`.
+std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std::span<PartRecord> parts,
+                                   std::optional<std::uint64_t> expected_digest);
+
+/// Applies the checks of the seal to `job` as it will be with `new_parts` and `symbol_hash`, so that a
+/// refused submission adds neither. `job` may be from the mirror. Throws JobChangedError if it has one of the
+/// parts.
+void require_submitted_parts(const NodeContext& node, Job job, std::vector<PartRecord> new_parts,
+                             const std::string& symbol_hash, const SubmittedInput& input);
+
+}  // namespace dfamin

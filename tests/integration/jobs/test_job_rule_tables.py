@@ -1,0 +1,246 @@
+"""The label table and the byte classes of a job, also between releases, and the parts of .dfz files."""
+
+import hashlib
+import struct
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from support.api_requests import list_first_states, post_json
+from support.earlier_releases import run_old_client
+from support.job_steps import create_job
+from support.local_cluster import LocalCluster
+from support.part_files import encode_table, write_parts
+from support.reference_shards import Records, encode_shard
+from support.small_automata import write_table, write_text
+
+LABELS, STALE_LABELS = ["--label-table", "labels.csv"], ["--label-table", "stale-labels.csv"]
+CLASSES, STALE_CLASSES = ["--byte-classes", "classes.csv"], ["--byte-classes", "stale-classes.csv"]
+WRONG_DIGEST = ["--expect-input-digest", "0" * 16]
+
+
+@pytest.fixture(autouse=True)
+def write_inputs(tmp_path, monkeypatch):
+    """With 4 symbols, all releases compute one digest."""
+    monkeypatch.chdir(tmp_path)
+    write_table(Path("input.dfa"), [(0, 1, 0, 0, 0), (1, 1, 1, 1, 0)])
+    Path("input.shard").write_bytes(encode_shard(Records(2, 0, 1, [(1, 7)], [(0, 0, 1)])))
+    for name, content in {"labels.csv": "label,rule_id\n1,2044\n", "stale-labels.csv": "label,rule_id\n1,7\n",
+                          "classes.csv": "byte,symbol\n97,0\n98,1\n",
+                          "stale-classes.csv": "byte,symbol\n97,1\n98,0\n"}.items():
+        write_text(Path(name), content)
+    for name in ("abcd", "wxyz"):
+        write_text(Path(f"{name}.att"), "".join(f"0 1 {symbol}\n" for symbol in name) + "1\n")
+        write_text(Path(f"{name}.table"), "".join(map("{} {}\n".format, name, range(1, 5))))
+
+
+def make_full_digest_option(dfamin, *arguments):
+    return ["--expect-input-digest", dfamin.run_json("info", *arguments)["full_digest"]]
+
+
+def download_classes(cluster, *job):
+    cluster.run("download", *job, "-o", "result.dfa", "--byte-classes", "result.csv")
+    return Path("result.csv").read_text()
+
+
+@contextmanager
+def run_old_cluster(release):
+    cluster = LocalCluster(Path("cluster").absolute(), 1)
+    run_old_client(cluster, "cluster", "up", "--nodes", 1, "--directory", cluster.directory, release=release)
+    try:
+        yield cluster
+    finally:
+        cluster.stop_nodes()
+
+
+def upgrade_cluster(cluster, release):
+    run_old_client(cluster, "cluster", "down", "--directory", cluster.directory, release=release)
+    cluster.start_nodes()
+
+
+def test_table_digest_has_the_documented_formula(dfamin):
+    classes = struct.pack("<256I", *({97: 0, 98: 1}.get(byte, 2**32 - 1) for byte in range(256)))
+    labels = struct.pack("<Q2IQI", 2, 1, 1, 1, 2044)
+    for arguments, content in [(["input.shard", *CLASSES], b"\0\1" + classes),
+                               (["input.dfa", *LABELS, *CLASSES], b"\1\1" + labels + classes)]:
+        report = dfamin.run_json("info", *arguments)
+        assert report["table_digest"] == hashlib.sha256(bytes(8) + content).hexdigest()[:16]
+        assert report["full_digest"] == report["digest"] + report["table_digest"]
+    dfamin.run("convert", "input.dfa", *LABELS, *CLASSES, "-o", "input.dfz")
+    assert dfamin.run_json("info", "input.dfz")["full_digest"] == report["full_digest"]
+    assert dfamin.run_json("info", "input.shard")["table_digest"] == "0" * 16
+
+
+@pytest.mark.parametrize("inputs", [[], ["input.shard"]], ids=["uploaded", "with input"])
+def test_full_digest_refuses_the_byte_classes_of_another_night(cluster, job_name, inputs):
+    job = [job_name, *create_job(cluster, job_name)]
+    if not inputs:
+        cluster.run("upload", *job, "input.shard")
+    digest = make_full_digest_option(cluster, "input.shard", *CLASSES)
+    for classes in (STALE_CLASSES, []):
+        assert "table_digest" in cluster.run("submit", *job, *inputs, *digest, *classes, exit_code=2).stderr
+    cluster.run("submit", *job, *inputs, *digest, *CLASSES)
+    stale_digest = make_full_digest_option(cluster, "input.shard", *STALE_CLASSES)
+    for command in (["wait"], ["submit"], ["download", "-o", "result.dfz"]):
+        assert "table_digest" in cluster.run(*command, job_name, *stale_digest, exit_code=2).stderr
+        cluster.run(*command, job_name, *digest)
+
+
+def test_full_digest_covers_the_symbol_names(cluster, job_name):
+    cluster.run("upload", job_name, "abcd.att")
+    cluster.run("submit", job_name, *make_full_digest_option(cluster, "wxyz.att"), exit_code=2)
+    cluster.run("submit", job_name, *make_full_digest_option(cluster, "abcd.att"))
+
+
+def test_script_that_submits_byte_classes_can_be_repeated(cluster, job_name):
+    job = [job_name, *create_job(cluster, job_name)]
+    for _ in range(2):
+        cluster.run("create", *job)
+        cluster.run("upload", *job, "input.shard")
+        cluster.run("submit", *job, *CLASSES, "--wait")
+        assert download_classes(cluster, *job) == Path("classes.csv").read_text()
+
+
+@pytest.mark.parametrize("release", [None, "0.5.0"])
+def test_refused_submit_stores_no_byte_classes(cluster, job_name, release):
+    def submit_job(*options, exit_code):
+        if release:
+            return run_old_client(cluster, "submit", *job, *options, exit_code=exit_code, release=release)
+        return cluster.run("submit", *job, *options, exit_code=exit_code)
+
+    job = [job_name, *create_job(cluster, job_name)]
+    cluster.run("upload", *job, "input.shard")
+    submit_job(*STALE_CLASSES, *WRONG_DIGEST, exit_code=2)
+    submit_job(*CLASSES, "--wait", exit_code=0)
+    assert download_classes(cluster, *job) == Path("classes.csv").read_text()
+
+
+@pytest.mark.parametrize("is_created", [False, True])
+def test_empty_part_brings_its_tables(cluster, job_name, tmp_path, is_created):
+    empty, whole = write_parts(tmp_path, [encode_table([]), encode_table([1, 0])])
+    classes, other_classes = (["--byte-classes", write_text(Path(f"{byte}.csv"), f"{byte},0\n")]
+                              for byte in (97, 98))
+    job = [job_name, *(create_job(cluster, job_name) if is_created else [])]
+    assert cluster.run_json("upload", *job, empty, *classes)["digest_share"] == "0" * 16
+    cluster.run("upload", *job, whole)
+    cluster.run("submit", *job, *make_full_digest_option(cluster, whole, *classes), "--wait")
+    assert download_classes(cluster, *job) == "byte,symbol\n97,0\n"
+    cluster.run("upload", *job, empty, *classes)
+    assert "or tables" in cluster.run("upload", *job, empty, *other_classes, exit_code=2).stderr
+
+
+def test_full_digest_does_not_override_a_collision(cluster, job_name):
+    job_id = cluster.run_json("submit", job_name, "input.shard", "--wait")["job_id"]
+    digest = make_full_digest_option(cluster, "input.shard")
+    shard_shape = {"symbol_count": 2, "shard_count": 1, "start_id": 0, "allows_missing_transitions": True}
+    part_range = {"shape": {"state_count": 1, "symbol_count": 2, "start_state": 0}, "first_state": 0,
+                  "row_count": 1, "shard_shape": shard_shape}
+    part = {"range": part_range, "checksum": 0, "hash": [1, 2], "receipts": [], "members": [],
+            "digest_share": 0, "ids": ""}
+    post_json(cluster, job_name, f"parts?job_id={job_id}&digest={digest[1][:16]}", [part], status=409)
+    assert cluster.run_json("status", job_name)["has_digest_collision"]
+    for command in ("submit", "wait"):
+        cluster.run(command, job_name, *digest, exit_code=2)
+        cluster.run(command, job_name, *digest, "--job-id", job_id)
+
+
+def test_job_that_release_0_5_0_has_locked_downloads():
+    with run_old_cluster("0.5.0") as cluster:
+        job = ["job", *create_job(cluster, "job")]
+        digest = cluster.make_digest_option("input.shard")
+        cluster.run("upload", *job, "input.shard")
+        assert "finish the upgrade" in cluster.run("submit", *job, *CLASSES, exit_code=2).stderr
+        for exit_code, command in [(0, ["submit", *CLASSES, "--wait"]), (2, ["upload", "input.shard"]),
+                                   (2, ["download", *digest, "-o", "result.dfa"])]:
+            run_old_client(cluster, command[0], *job, *command[1:], exit_code=exit_code, release="0.5.0")
+        for index in range(2):
+            cluster.run("generate", "ids", "--states", 100, "--part", f"{index}/2", "-o", f"{index}.dfz")
+        assert "finish the upgrade" in cluster.run("upload", "parts", "0.dfz", exit_code=2).stderr
+        cluster.run("upload", "parts", "0.dfz", "1.dfz")
+
+        upgrade_cluster(cluster, "0.5.0")
+        cluster.run("download", "job", *digest, "-o", "result.dfa", exit_code=2)
+        cluster.run("upload", *job, "input.shard")
+        cluster.run("submit", *job, *digest, *STALE_CLASSES, exit_code=2)
+        cluster.run("submit", *job, *digest, *CLASSES, "--wait")
+        assert download_classes(cluster, *job, *digest) == Path("classes.csv").read_text()
+
+
+def test_job_of_release_0_3_0_neither_adopts_nor_ignores_a_table():
+    with run_old_cluster("0.3.0") as cluster:
+        run_old_client(cluster, "submit", "job", "input.dfa", "--wait", release="0.3.0")
+        upgrade_cluster(cluster, "0.3.0")
+        digest = cluster.make_digest_option("input.dfa")
+        names = ["--symbol-table", "abcd.table"]
+        for arguments in (["input.dfa", *LABELS], ["input.dfa", *CLASSES], [*digest, *LABELS],
+                          [*digest, *CLASSES], [*digest, *names]):
+            command = ["submit", "job", *arguments]
+            assert "before 0.4.0" in cluster.run(*command, exit_code=2).stderr
+            assert "before 0.4.0" in run_old_client(cluster, *command, exit_code=2, release="0.5.0").stderr
+        cluster.run("submit", "job", "input.dfa", *names, *WRONG_DIGEST, exit_code=2)
+        cluster.run("download", "job", *make_full_digest_option(cluster, "input.dfa"), "-o", "result.dfa")
+
+        # It still takes the names of its input, and then also the original command.
+        for options in (names, []):
+            cluster.run("submit", "job", "input.dfa", *options)
+        cluster.run("download", "job", "-o", "result.dfa")
+
+
+def test_client_compares_the_tables_for_a_cluster_of_release_0_4_0():
+    with run_old_cluster("0.4.0") as cluster:
+        cases = [("labels", ["input.dfa", *LABELS], LABELS, [STALE_LABELS, [], [*LABELS, *CLASSES]]),
+                 ("plain", ["input.dfa"], [], [CLASSES]),
+                 ("names", ["abcd.att"], ["--symbol-table", "abcd.table"],
+                  [["--symbol-table", "wxyz.table"], []])]
+        for name, inputs, right_options, wrong_options in cases:
+            cluster.run("upload", name, *inputs)
+            digest = cluster.make_digest_option(inputs[0])
+            for options in wrong_options:
+                assert "tables" in cluster.run("submit", name, *digest, *options, exit_code=2).stderr
+            cluster.run("submit", name, "--job-id", cluster.run_json("status", name)["job_id"], exit_code=2)
+            assert cluster.run_json("status", name)["state"] == "uploading"
+            cluster.run("submit", name, *digest, *right_options, "--wait")
+            cluster.run("submit", name, *inputs)
+        upgrade_cluster(cluster, "0.4.0")
+        cluster.run("download", "labels", "-o", "result.dfa", "--label-table", "result.csv")
+        assert Path("result.csv").read_text() == Path("labels.csv").read_text()
+
+
+@pytest.mark.parametrize("writer", ["download", "generate"])
+def test_dfz_parts_of_two_automata_do_not_mix(cluster, job_name, writer):
+    for seed in (1, 2):
+        generation = ["generate", "ids", "--states", 5000, "--seed", seed]
+        if writer == "download":
+            # State 0 of a ring is the start of its result, and all states remain.
+            rows = [(int(state == 7), (state + 1) % 100, (state + 2 + seed) % 100) for state in range(100)]
+            cluster.run("submit", f"{job_name}-{seed}", write_table(Path("ring.dfa"), rows), "--wait")
+        for index in range(2):
+            command = ["download", f"{job_name}-{seed}"] if writer == "download" else generation
+            cluster.run(*command, "--part", f"{index}/2", "-o", f"{seed}-{index}.dfz")
+    assert "different results" in cluster.run("info", "1-0.dfz", "2-1.dfz", exit_code=2).stderr
+
+    job = [job_name, *create_job(cluster, job_name)]
+    cluster.run("upload", *job, "1-0.dfz")
+    cluster.run("submit", *job, exit_code=2)  # Changes the record, so the coordinator reads the parts again.
+    assert "different results" in cluster.run("upload", *job, "2-1.dfz", exit_code=2).stderr
+    assert list_first_states(cluster, job_name) == [0]
+    cluster.run("submit", *job, "1-1.dfz", *cluster.make_digest_option("1-0.dfz", "1-1.dfz"), "--wait")
+
+
+@pytest.mark.parametrize("highest_number", [126, 256])
+def test_job_of_numeric_att_text_gives_no_dfz_file_without_byte_classes(cluster, job_name, highest_number):
+    arcs = "".join(f"0 1 {number}\n" for number in range(1, highest_number + 1))
+    write_text(Path("rules.att"), arcs + "1\n")
+    cluster.run("submit", job_name, "rules.att", *LABELS, "--wait")
+    assert "--byte-classes" in cluster.run("download", job_name, "-o", "result.dfz", exit_code=2).stderr
+    cluster.run("download", job_name, "-o", "result.dfa", "--label-table", "result.csv")
+
+
+@pytest.mark.parametrize("inputs", [["input.shard"], ["input.dfa", *LABELS]], ids=["shards", "parts"])
+def test_download_warns_of_a_table_that_it_drops(cluster, job_name, inputs):
+    cluster.run("submit", job_name, *inputs, *CLASSES, "--wait")
+    options = {"--label-table": "a.csv", "--byte-classes": "b.csv"}
+    for kept_option, path in options.items():
+        message = cluster.run("download", job_name, "-o", "result.dfa", kept_option, path).stderr
+        assert {option for option in options if option in message} == options.keys() - {kept_option}
+    assert "lacks" not in cluster.run("download", job_name, "-o", "result.dfz").stderr
