@@ -44,7 +44,7 @@ std::uint64_t compute_fault_digest(const ClusterView& view, const std::map<NodeI
   for (const auto& [node_id, node] : view.nodes) {
     const StorageStatus storage = statuses.contains(node_id) ? statuses.at(node_id).storage : StorageStatus();
     for (const std::uint64_t value :
-         {std::uint64_t{node.removed}, std::uint64_t{node.drained},
+         {std::uint64_t{node.removed}, std::uint64_t{node.drained}, std::uint64_t{node.retired},
           node.alive ? static_cast<std::uint64_t>(node.registration_revision) : 0,
           storage.corrupt_fragment_count, std::uint64_t{storage.disk_error.empty()}})
       digest = mix_bits(digest ^ value);

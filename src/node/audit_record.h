@@ -34,8 +34,9 @@ AuditRecord find_audit_record(const MirrorSnapshot& mirror);
 /// Omits the jobs that were unreachable without some nodes, if all nodes have returned since.
 AuditRecord get_audit_record(const Membership& membership);
 
-/// Changes with every event that can make stored data unreadable or readable again: a node fails, restarts or
-/// is removed or drained, finds a corrupt fragment, or its disk fails.
+/// Changes with every event that can make stored data unreadable or readable again, or that changes the
+/// tolerated losses: a node fails, restarts or is added, retired, removed or drained, finds a corrupt
+/// fragment, or its disk fails.
 std::uint64_t compute_fault_digest(const ClusterView& view, const std::map<NodeId, NodeStatus>& statuses);
 
 /// Returns null, "unreachable" or "lost".

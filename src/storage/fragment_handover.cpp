@@ -21,17 +21,12 @@ std::map<NodeId, Bytes> FragmentHandover::make_requests(const PlacementView& vie
   if (!view.is_settled || !placement.get_topology().contains(node_)) return {};
   std::map<NodeId, std::vector<FragmentId>> fragments_by_holder;
   for (const FragmentId& fragment : disk_.list_fragments()) {
-    const std::vector<FragmentHolders> locations =
-        locate_fragments(placement.get_job_log(fragment.job_id), fragment.segment);
-    const std::optional<NodeId> holder = find_holder(locations, fragment.index);
-    if (!holder || *holder == node_ || !view.healthy_nodes.contains(*holder)) continue;
-    // This copy may stand for the fragment of another slot. See FragmentDisk.
-    if (get_locator(fragment.segment).data_count == 1 &&
-        std::ranges::any_of(locations,
-                            [&](const auto& location) { return location.holders.back() == node_; }))
+    const Replacements replacements = list_replacements(view, fragment);
+    if (std::ranges::any_of(replacements, [&](const auto& replacement) {
+          return fragments_by_holder[replacement.first].size() >= kMaxFragmentCount;
+        }))
       continue;
-    if (auto& fragments = fragments_by_holder[*holder]; fragments.size() < kMaxFragmentCount)
-      fragments.push_back(fragment);
+    for (const auto& [holder, replacement] : replacements) fragments_by_holder[holder].push_back(replacement);
   }
   std::map<NodeId, Bytes> requests;
   for (const auto& [holder, fragments] : fragments_by_holder) {
@@ -58,12 +53,49 @@ Bytes FragmentHandover::answer_request(ByteSpan request) {
   return reply.take_bytes();
 }
 
-std::size_t FragmentHandover::delete_confirmed_fragments(const PlacementLog& placement, Bytes reply) {
-  const Buffer<FragmentId> fragments = std::move(reply).reinterpret_as<FragmentId>();
+std::size_t FragmentHandover::delete_confirmed_fragments(const PlacementView& view,
+                                                         std::map<NodeId, Bytes> replies) {
+  std::set<FragmentId> confirmed_fragments;
+  for (auto& reply : replies) {
+    for (const FragmentId& fragment : std::move(reply.second).reinterpret_as<FragmentId>())
+      confirmed_fragments.insert(fragment);
+  }
+  if (confirmed_fragments.empty()) return 0;
+  std::vector<FragmentId> fragments = disk_.list_fragments();
+  std::erase_if(fragments, [&](const FragmentId& fragment) {
+    const Replacements replacements = list_replacements(view, fragment);
+    return replacements.empty() || !std::ranges::all_of(replacements, [&](const auto& replacement) {
+             return confirmed_fragments.contains(replacement.second);
+           });
+  });
   const std::scoped_lock lock(mutex_);
-  if (fragments.empty() || tracker_.get_view()->placement->get_digest() != placement.get_digest()) return 0;
+  if (fragments.empty() || tracker_.get_view()->placement->get_digest() != view.placement->get_digest())
+    return 0;
   disk_.delete_fragments(fragments);
   return fragments.size();
+}
+
+FragmentHandover::Replacements FragmentHandover::list_replacements(const PlacementView& view,
+                                                                   const FragmentId& fragment) const {
+  const std::vector<FragmentHolders> locations =
+      locate_fragments(view.placement->get_job_log(fragment.job_id), fragment.segment);
+  const std::optional<NodeId> holder = find_holder(locations, fragment.index);
+  if (holder == node_) return {};
+  // This copy may stand for the fragment of another slot. See FragmentDisk.
+  if (get_locator(fragment.segment).data_count == 1 &&
+      std::ranges::any_of(locations, [&](const auto& location) { return location.holders.back() == node_; }))
+    return {};
+  Replacements replacements;
+  for (const FragmentHolders& location : locations) {
+    // The slot of a retired node stays vacant only if the others survive each tolerated loss.
+    if (holder ? location.fragment_index != fragment.index
+               : view.placement->get_roster().retired_nodes.contains(location.holders.back()))
+      continue;
+    if (!view.healthy_nodes.contains(location.holders.back())) return {};
+    replacements.emplace_back(location.holders.back(),
+                              FragmentId{fragment.job_id, fragment.segment, location.fragment_index});
+  }
+  return replacements;
 }
 
 }  // namespace dfamin::storage

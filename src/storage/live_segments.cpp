@@ -49,15 +49,14 @@ LiveSegmentsEncoder::LiveSegmentsEncoder(const NamedSegments& named, Retention r
                                          const PlacementLog& placement)
     : header_{named.job_id, static_cast<std::uint64_t>(retention), named.epoch_number,
               named.latest_save_number} {
-  const PlacementLog& job_log = placement.get_job_log(named.job_id);
   for (const SegmentRef& segment : named.segments) {
     const Locator locator = get_locator(segment);
     if (locator.retention != retention) continue;
     StripeEntries& stripe = stripes_[get_stripe_key(locator)];
-    if (stripe.entries.empty() && locator.placement_version <= job_log.get_version()) {
-      for (const auto& holders :
-           job_log.get_stripes(locator.placement_version).at(locator.stripe_index).slots)
-        stripe.holders.insert(holders.begin(), holders.end());
+    const Stripe* const located =
+        placement.get_job_log(named.job_id).find_stripe(locator.placement_version, locator.stripe_index);
+    if (stripe.entries.empty() && located != nullptr) {
+      for (const auto& holders : located->slots) stripe.holders.insert(holders.begin(), holders.end());
     }
     stripe.entries.push_back({locator.segment_id, locator.epoch_number, hash_reference(segment)});
   }

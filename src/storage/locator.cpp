@@ -36,6 +36,26 @@ unsigned subtract_clamped(unsigned count, unsigned subtrahend) {
   return std::max(count, subtrahend + 1) - subtrahend;
 }
 
+/// Returns a bit for each slot that a write can use.
+std::uint32_t find_usable_slots(const Stripe& stripe, const WriteRequest& request) {
+  std::uint32_t slots = 0;
+  for (unsigned slot = 0; slot < stripe.width; ++slot) {
+    if (!stripe.avoided_slots.contains(slot) && request.is_usable(stripe.slots[slot].back()))
+      slots |= 1U << slot;
+  }
+  return slots;
+}
+
+/// The part of count_required_holders that must store a fragment.
+unsigned count_required_fragments(const PlacementLog& placement, const Stripe& stripe,
+                                  const WriteRequest& request) {
+  if (placement.get_stripes(placement.get_version()).size() == 1) return 0;
+  const unsigned confirmed_count = std::ranges::count_if(
+      std::span(stripe.slots).first(stripe.width),
+      [&](const std::vector<NodeId>& holders) { return request.confirmed_outage.contains(holders.back()); });
+  return std::max(count_required_holders(stripe), confirmed_count) - confirmed_count;
+}
+
 struct StripePlan : WritePlan {
   unsigned full_data_count = 0;  ///< What the segment would have if all holders were usable.
 };
@@ -50,10 +70,7 @@ StripePlan plan_on_stripe(const PlacementLog& placement, const WriteRequest& req
                   .retention = request.retention};
   const Stripe& stripe = stripes[locator.stripe_index];
   locator.first_slot = select_first_slot(request.segment_id / stripes.size(), stripe.width);
-  for (unsigned slot = 0; slot < stripe.width; ++slot) {
-    if (!stripe.avoided_slots.contains(slot) && request.is_usable(stripe.slots[slot].back()))
-      locator.preferred_slots |= 1U << slot;
-  }
+  locator.preferred_slots = find_usable_slots(stripe, request);
   const unsigned usable_count = std::popcount(locator.preferred_slots);
   unsigned tolerance = stripe.tolerance;
   if (request.cluster_size > stripe.width &&
@@ -70,10 +87,11 @@ StripePlan plan_on_stripe(const PlacementLog& placement, const WriteRequest& req
   const unsigned data_count =
       std::min(plan.full_data_count, subtract_clamped(usable_count, min_parity_count));
   locator.data_count = data_count;
+  plan.quorum = std::max(data_count + tolerance, count_required_fragments(placement, stripe, request));
+  const unsigned max_fragment_count =
+      std::max({data_count + parity_count, kMinFragmentCount, plan.quorum + min_parity_count - tolerance});
   locator.fragment_count =
-      std::min(stripe.width, std::clamp(usable_count, data_count + min_parity_count,
-                                        std::max(data_count + parity_count, kMinFragmentCount)));
-  plan.quorum = data_count + tolerance;
+      std::min(stripe.width, std::clamp(usable_count, data_count + min_parity_count, max_fragment_count));
   // Any holder that recovers must be able to complete the quorum.
   if (usable_count < plan.quorum) locator.fragment_count = stripe.width;
 
@@ -94,10 +112,9 @@ std::uint64_t get_fragment_size(const SegmentRef& segment) {
 
 std::vector<FragmentHolders> locate_fragments(const PlacementLog& placement, const SegmentRef& segment) {
   const Locator locator = get_locator(segment);
-  if (locator.placement_version > placement.get_version()) return {};
-  const std::vector<Stripe>& stripes = placement.get_stripes(locator.placement_version);
-  if (locator.stripe_index >= stripes.size()) return {};  // It is of a job that is not adopted yet.
-  const Stripe& stripe = stripes[locator.stripe_index];
+  const Stripe* const found = placement.find_stripe(locator.placement_version, locator.stripe_index);
+  if (found == nullptr) return {};
+  const Stripe& stripe = *found;
   const std::vector<unsigned> slots = order_slots(stripe, locator);
   // A write during an outage has less parity, and so has a small segment of release 0.1.0. Repair adds it.
   const unsigned fragment_count =
@@ -112,6 +129,37 @@ std::vector<FragmentHolders> locate_fragments(const PlacementLog& placement, con
     }
   }
   return fragments;
+}
+
+std::vector<FragmentHolders> locate_sources(const PlacementLog& placement, const SegmentRef& segment) {
+  std::vector<FragmentHolders> fragments = locate_fragments(placement, segment);
+  const Locator locator = get_locator(segment);
+  if (const Stripe* stripe = placement.find_stripe(locator.placement_version, locator.stripe_index)) {
+    for (const auto& [index, holders] : stripe->released_slots)
+      fragments.push_back({.fragment_index = index, .holders = holders, .is_released = true});
+  }
+  return fragments;
+}
+
+std::vector<NodeId> list_running_holders(const PlacementLog& placement,
+                                         std::span<const FragmentHolders> fragments) {
+  std::vector<NodeId> holders;
+  for (const FragmentHolders& fragment : fragments) {
+    if (placement.get_topology().contains(fragment.holders.back()))
+      holders.push_back(fragment.holders.back());
+  }
+  return holders;
+}
+
+int count_surplus_holders(const PlacementLog& placement, const WriteRequest& request) {
+  const std::vector<Stripe>& stripes = placement.get_stripes(placement.get_version());
+  int surplus = kMaxStripeWidth;
+  if (stripes.size() == 1) return surplus;  // Its quorum is more than a minority of the members.
+  for (const Stripe& stripe : stripes) {
+    surplus = std::min(surplus, std::popcount(find_usable_slots(stripe, request)) -
+                                    static_cast<int>(count_required_fragments(placement, stripe, request)));
+  }
+  return surplus;
 }
 
 WritePlan plan_write(const PlacementLog& placement, const WriteRequest& request) {

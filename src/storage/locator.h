@@ -46,11 +46,17 @@ struct FragmentHolders {
   std::uint32_t fragment_index = 0;
   std::span<const NodeId> holders;         ///< As in Stripe::slots. Points into the placement log.
   std::span<const NodeId> absent_holders;  ///< Likewise for Stripe::absent_holders.
+  bool is_released = false;                ///< See Stripe::released_slots.
 };
 
 /// Lists the fragments of `segment` that full redundancy requires, by ascending index. The result is empty
-/// if `placement` is older than the segment.
+/// if `placement` lacks the stripe of the segment.
 std::vector<FragmentHolders> locate_fragments(const PlacementLog& placement, const SegmentRef& segment);
+/// Likewise, followed by the released fragments, which may still be stored.
+std::vector<FragmentHolders> locate_sources(const PlacementLog& placement, const SegmentRef& segment);
+/// Returns the holder of each of `fragments` that is in the topology of `placement`.
+std::vector<NodeId> list_running_holders(const PlacementLog& placement,
+                                         std::span<const FragmentHolders> fragments);
 
 struct WriteRequest {
   /// Consecutive IDs rotate over the stripes and their slots, which balances stored and served bytes.
@@ -60,7 +66,17 @@ struct WriteRequest {
   std::size_t cluster_size = 0;  ///< The members, including those that the placement log lacks so far.
   std::function<bool(NodeId)> is_usable;
   std::uint32_t epoch_number = 0;
+  /// Unusable nodes that a MajorityProbe has confirmed. They count towards count_required_holders.
+  std::set<NodeId> confirmed_outage;
 };
+
+/// In a cluster of several stripes, a write needs this many holders of `stripe`. That is more than a
+/// tolerated loss has, and more than any minority has of every stripe.
+inline unsigned count_required_holders(const Stripe& stripe) { return stripe.parity_count + 1; }
+
+/// Returns the least number of holders that a stripe has beyond count_required_holders. While it is negative,
+/// the writer may be in a cut-off minority, and must not write to any stripe.
+int count_surplus_holders(const PlacementLog& placement, const WriteRequest& request);
 
 struct WritePlan {
   SegmentRef segment;

@@ -35,7 +35,7 @@ LossModel::LossModel(const Topology& topology, const Topology& suspended_nodes, 
 
 LossModel::Loss LossModel::find_worst_loss(const std::vector<NodeId>& holders) const {
   Loss loss = find_worst_immediate_loss(holders);
-  if (layout_ != StripeLayout::kByMargin || members_.size() <= get_any_minority_limit(layout_)) return loss;
+  if (layout_ < StripeLayout::kByMargin || members_.size() <= get_any_minority_limit(layout_)) return loss;
   return std::ranges::max(loss, find_worst_range(holders, (members_.size() - 1) / 2), {},
                           &Loss::fragment_count);
 }
@@ -44,6 +44,10 @@ LossModel::Loss LossModel::find_worst_immediate_loss(const std::vector<NodeId>& 
   if (members_.size() <= get_any_minority_limit(layout_)) return find_worst_minority(holders);
   return std::ranges::max(find_worst_range(holders, count_tolerated_losses(members_.size())),
                           find_worst_zone(holders), {}, &Loss::fragment_count);
+}
+
+bool LossModel::survives_each_loss(const std::vector<NodeId>& holders, unsigned data_count) const {
+  return holders.size() - find_worst_loss(holders).fragment_count >= data_count;
 }
 
 LossModel::Loss LossModel::find_worst_minority(const std::vector<NodeId>& holders) const {

@@ -16,9 +16,9 @@ std::vector<NodeId> list_nodes_by_position(const Topology& topology);
 std::size_t count_tolerated_losses(std::size_t member_count);
 
 /// The sets of nodes whose loss a cluster tolerates: any minority of up to get_any_minority_limit members,
-/// and otherwise any adjacent third, or any zone with up to two fifths of the members, both rounded up. With
-/// kByMargin, a segment that has all its fragments also survives any adjacent minority. Stripes are derived
-/// from it, so it is part of the stored format.
+/// and otherwise any adjacent third, or any zone with up to two fifths of the members, both rounded up. From
+/// kByMargin on, a segment that has all its fragments also survives any adjacent minority. Stripes are
+/// derived from it, so it is part of the stored format.
 class LossModel {
  public:
   struct Loss {
@@ -33,6 +33,8 @@ class LossModel {
   Loss find_worst_loss(const std::vector<NodeId>& holders) const;
   /// Likewise among the losses that a write must survive from its acknowledgment on.
   Loss find_worst_immediate_loss(const std::vector<NodeId>& holders) const;
+  /// Whether each tolerated loss leaves `data_count` of the fragments.
+  bool survives_each_loss(const std::vector<NodeId>& holders, unsigned data_count) const;
 
   std::size_t get_member_count() const { return members_.size(); }
 

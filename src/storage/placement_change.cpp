@@ -70,8 +70,8 @@ std::vector<PlacementEvent> propose_events(const PlacementLog& placement,
   if (desired.topology.empty()) return {};
 
   std::vector<PlacementEvent> events = list_differences(current, desired);
-  if (placement.get_layout(placement.get_version()) != StripeLayout::kByMargin)
-    events.push_back({.kind = Kind::kAdoptMarginRule});
+  if (placement.get_layout(placement.get_version()) != kCurrentLayout)
+    events.push_back({.kind = Kind::kAdoptWorstLossRule});
   const std::size_t member_count = desired.topology.size() + desired.suspended_nodes.size();
   // The disks of a few nodes cannot take the fragments of a large cluster.
   const bool can_evacuate = 2 * healthy_count > member_count || member_count <= kMaxSmallClusterSize;

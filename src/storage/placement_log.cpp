@@ -16,8 +16,9 @@ namespace {
 
 using Kind = PlacementEvent::Kind;
 
-/// Version 1 ends with the event kind kLeave, version 2 with kSpreadByPosition, and version 3 with kSuspend.
-constexpr FormatVersion kFormat{"placement log", 4, 1};
+/// Version 1 ends with the event kind kLeave, version 2 with kSpreadByPosition, version 3 with kSuspend, and
+/// version 4 with kUnmarkFull.
+constexpr FormatVersion kFormat{"placement log", 5, 1};
 
 void apply_event(const PlacementEvent& event, Roster& roster) {
   if (event.kind == Kind::kEvacuate) roster.is_evacuation = true;
@@ -49,6 +50,7 @@ std::optional<StripeLayout> find_adopted_layout(Kind kind) {
   if (kind == Kind::kSpreadByPosition) return StripeLayout::kByDomainAndPosition;
   if (kind == Kind::kAdoptLossModel) return StripeLayout::kByLossModel;
   if (kind == Kind::kAdoptMarginRule) return StripeLayout::kByMargin;
+  if (kind == Kind::kAdoptWorstLossRule) return StripeLayout::kByWorstLoss;
   return std::nullopt;
 }
 
@@ -157,6 +159,12 @@ const std::vector<Stripe>& PlacementLog::get_stripes(std::uint32_t version) cons
   return *cached.stripes;
 }
 
+const Stripe* PlacementLog::find_stripe(std::uint32_t version, std::uint32_t stripe_index) const {
+  if (version == 0 || version > get_version()) return nullptr;
+  const std::vector<Stripe>& stripes = get_stripes(version);
+  return stripe_index < stripes.size() ? &stripes[stripe_index] : nullptr;
+}
+
 PlacementLog::Replay PlacementLog::replay_events(std::uint32_t version, const Replay& earlier) const {
   Roster roster;
   std::vector<Stripe> stripes = earlier.stripes ? *earlier.stripes : std::vector<Stripe>();
@@ -165,9 +173,9 @@ PlacementLog::Replay PlacementLog::replay_events(std::uint32_t version, const Re
        ++current) {
     events = advance_roster(roster, events, current);
     const StripeLayout layout = get_layout(current);
-    if (layout == StripeLayout::kByMargin) {
-      if (current == version) stripes = build_member_stripes(roster);
-      if (current != version) reassign_slots(stripes, roster, version);
+    if (layout >= StripeLayout::kByMargin) {
+      if (current == version) stripes = build_member_stripes(roster, layout);
+      if (current != version) reassign_slots(stripes, roster, version, layout);
     } else {
       if (current == version) stripes = build_stripes(roster.topology, layout, roster.suspended_nodes);
       if (current != version) adapt_stripes(stripes, roster.topology, layout, roster.suspended_nodes);

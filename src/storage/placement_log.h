@@ -24,6 +24,7 @@ struct PlacementEvent {
     kEvacuate,          ///< Names no node. See Roster::is_evacuation.
     kMarkFull,          ///< See Roster::full_nodes.
     kUnmarkFull,
+    kAdoptWorstLossRule,  ///< Like kAdoptLossModel, for kByWorstLoss.
   };
 
   std::uint32_t version = 0;  ///< From 1. The events of one membership change have the same version.
@@ -70,6 +71,8 @@ class PlacementLog {
 
   /// The stripes of `version` with their current holders. Requires 1 <= `version` <= get_version().
   const std::vector<Stripe>& get_stripes(std::uint32_t version) const;
+  /// Returns null if this log has no such stripe: it is too old, or the reference is of a diverged log.
+  const Stripe* find_stripe(std::uint32_t version, std::uint32_t stripe_index) const;
 
  private:
   /// The stripes of one version, adapted to all versions up to `replayed_version`.

@@ -153,6 +153,9 @@ void PlacementTracker::publish_view(std::shared_ptr<const PlacementLog> placemen
   view.is_writable =
       view.cluster_size > 0 && logged_count > count_tolerated_losses(view.cluster_size) &&
       logged_count >= std::clamp<std::size_t>(std::ranges::count_if(members_, is_active), 1, kMaxStripeWidth);
+  // In the stripes of an earlier layout, the quorum of a large cluster can be below a tolerated loss.
+  if (logged_count > kMaxStripeWidth)
+    view.is_writable &= view.placement->get_layout(view.placement->get_version()) == kCurrentLayout;
   view_ = std::make_shared<PlacementView>(std::move(view));
   reload_requested_.notify_one();
 }

@@ -10,7 +10,7 @@ namespace dfamin::storage {
 void RangeRead::refresh_sources(const PlacementLog& placement, NodeId reader) {
   const SegmentRef& segment = range_.fragment.segment;
   std::vector<FragmentHolders> fragments =
-      locate_fragments(placement.get_job_log(range_.fragment.job_id), segment);
+      locate_sources(placement.get_job_log(range_.fragment.job_id), segment);
   if (fragments.empty()) return;
   const std::size_t rotation = (mix_bits(get_locator(segment).segment_id) + reader) % fragments.size();
   std::rotate(fragments.begin(), fragments.begin() + rotation, fragments.end());

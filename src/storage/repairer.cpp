@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "storage/inventory.h"
+#include "storage/loss_model.h"
 
 namespace dfamin::storage {
 namespace {
@@ -23,6 +24,13 @@ void add_stripe_peers(const PlacementLog& placement, std::uint32_t version, Node
       continue;
     for (const std::vector<NodeId>& holders : stripe.slots) peers.insert(holders.begin(), holders.end());
   }
+}
+
+/// Whether a write with `placement` can have chosen the slots of `segment`. One with a diverged log may not.
+bool fits_placement(const PlacementLog& placement, const SegmentRef& segment) {
+  const Locator locator = get_locator(segment);
+  const Stripe* const stripe = placement.find_stripe(locator.placement_version, locator.stripe_index);
+  return stripe != nullptr && locator.preferred_slots >> stripe->width == 0;
 }
 
 }  // namespace
@@ -73,11 +81,13 @@ std::string Repairer::find_obstacle(const PlacementView& view, bool is_repaired,
         "node {} does not answer the comparison of fragments; if this lasts, check its firewall and its disk",
         *outcome_.silent_peers.begin());
   }
+  if (space_limit_ == SpaceLimit::kDiskReserve) return "the disk is full, and lacks fragments";
   if (space_limit_ == SpaceLimit::kMinFreeShare)
     return "the disk is too full to substitute for a node that is down";
   if (space_limit_ == SpaceLimit::kJobReserve)
     return "the disk is too full for both the repair and the accepted jobs; wait for them, or add disk space";
   if (!is_repaired) return "fragments are being compared and rebuilt";
+  if (outcome_.has_endangered_segment) return "a segment has too few fragments for a tolerated loss";
   if (!has_scrubbed) return "stored fragments are being verified";
   return node_.writer.has_undelivered_fragments() ? "fragments of recent writes are in flight" : "";
 }
@@ -148,11 +158,18 @@ void Repairer::run_tick() {
     node_.disk.refresh_index();
     has_refreshed_index_ = true;
     start_scrub_if_due();
-    if (!is_busy() || Clock::now() >= next_notification_time_) notify_lagging_nodes(*view);
-    if (Clock::now() >= next_pass_time_ || outcome_.completed_triggers != get_triggers(*view) ||
-        !outcome_.silent_peers.empty())
-      run_pass(*view);
+    std::exception_ptr repair_error;
+    try {
+      if (!is_busy() || Clock::now() >= next_notification_time_) notify_lagging_nodes(*view);
+      if (Clock::now() >= next_pass_time_ || outcome_.completed_triggers != get_triggers(*view) ||
+          !outcome_.silent_peers.empty())
+        run_pass(*view);
+    } catch (const std::exception&) {
+      repair_error = std::current_exception();
+    }
+    // The scrub only reads, so it also works on a disk that takes no repair.
     scrub_until(Clock::now() + get_tick_interval());
+    if (repair_error) std::rethrow_exception(repair_error);
     set_tick_error({});
   } catch (const AbortedError&) {
     // The service is shutting down, which is not worth a warning.
@@ -183,7 +200,7 @@ void Repairer::run_pass(const PlacementView& view) {
   next_pass_time_ = Clock::now() + node_.options.repair_interval;
   std::set<FragmentId> missing_fragments;
   add_unchecked_peers(view, triggers);
-  PassOutcome outcome{.silent_peers = find_missing_fragments(view, missing_fragments)};
+  PassOutcome outcome = find_missing_fragments(view, missing_fragments);
   outcome.awaits_silent_peer = update_silence_times(outcome.silent_peers);
   if (outcome_.completed_triggers != triggers || outcome_.silent_peers != outcome.silent_peers)
     unrecoverable_fragments_.clear();
@@ -247,10 +264,11 @@ void Repairer::rebuild_fragments(const PlacementView& view, const std::set<Fragm
 
 Repairer::SpaceLimit Repairer::find_space_limit(const PlacementView& view, const SegmentRef& segment,
                                                 const FragmentHolders& location) const {
+  const std::uint64_t size = get_record_size(segment);
+  if (node_.disk.get_free_bytes() < size) return SpaceLimit::kDiskReserve;
   // Admission has counted the fragments that a write gives to its holders.
   if (location.holders.size() == 1 && location.fragment_index < get_locator(segment).fragment_count)
     return SpaceLimit::kNone;
-  const std::uint64_t size = get_record_size(segment);
   if (!node_.disk.keeps_job_reserve(size)) return SpaceLimit::kJobReserve;
   const Roster& roster = view.placement->get_roster();
   const bool awaits_return =
@@ -268,9 +286,8 @@ void Repairer::free_moved_fragments(const PlacementView& view) {
   for (const auto& request : requests) {
     if (!session_.silent_nodes.contains(request.first)) holders.insert(request.first);
   }
-  std::size_t freed_count = 0;
-  for (auto& reply : call_peers(holders, kConfirmFragments, [&](NodeId node) { return requests.at(node); }))
-    freed_count += node_.handover.delete_confirmed_fragments(*view.placement, std::move(reply.second));
+  const std::size_t freed_count = node_.handover.delete_confirmed_fragments(
+      view, call_peers(holders, kConfirmFragments, [&](NodeId node) { return requests.at(node); }));
   if (freed_count > 0) spdlog::info("freed fragments that have moved: freed_count={}", freed_count);
 }
 
@@ -300,8 +317,8 @@ void Repairer::add_unchecked_peers(const PlacementView& view, const Triggers& tr
   }
 }
 
-std::set<NodeId> Repairer::find_missing_fragments(const PlacementView& view,
-                                                  std::set<FragmentId>& missing_fragments) {
+Repairer::PassOutcome Repairer::find_missing_fragments(const PlacementView& view,
+                                                       std::set<FragmentId>& missing_fragments) {
   const NodeId self = node_.transport.get_node_id();
   const PlacementLog& placement = *view.placement;
   const std::vector<FragmentId> known_fragments = node_.disk.list_fragments();
@@ -321,16 +338,27 @@ std::set<NodeId> Repairer::find_missing_fragments(const PlacementView& view,
   };
   add_segments(known_fragments);
   for (auto& reply : replies) add_segments(std::move(reply.second).reinterpret_as<FragmentId>());
+  PassOutcome outcome;
+  const LossModel loss_model(placement.get_topology(), placement.get_roster().suspended_nodes,
+                             kCurrentLayout);
   for (FragmentId fragment : segments) {
-    for (const FragmentHolders& location :
-         locate_fragments(placement.get_job_log(fragment.job_id), fragment.segment)) {
+    const PlacementLog& job_log = placement.get_job_log(fragment.job_id);
+    const std::vector<FragmentHolders> locations = locate_fragments(job_log, fragment.segment);
+    // One holder suffices for this check.
+    if (const std::vector<NodeId> holders = list_running_holders(placement, locations);
+        !holders.empty() && holders.front() == self && fits_placement(job_log, fragment.segment)) {
+      outcome.has_endangered_segment |=
+          !loss_model.survives_each_loss(holders, get_locator(fragment.segment).data_count);
+    }
+    for (const FragmentHolders& location : locations) {
       fragment.index = location.fragment_index;
       if (location.holders.back() == self && node_.disk.lacks_fragment(fragment))
         missing_fragments.insert(fragment);
     }
   }
   std::erase_if(peers, [&](NodeId peer) { return replies.contains(peer); });
-  return peers;
+  outcome.silent_peers = std::move(peers);
+  return outcome;
 }
 
 bool Repairer::rebuild_fragment(const FragmentId& fragment, bool is_urgent) {

@@ -33,12 +33,14 @@ class Repairer {
     bool operator==(const Triggers&) const = default;
   };
 
-  enum class SpaceLimit : std::uint8_t { kNone, kJobReserve, kMinFreeShare };
+  enum class SpaceLimit : std::uint8_t { kNone, kDiskReserve, kJobReserve, kMinFreeShare };
 
   struct PassOutcome {
     std::optional<Triggers> completed_triggers;  ///< Set if the pass has left nothing that it can rebuild.
     std::set<NodeId> silent_peers;               ///< The healthy peers that have not sent their inventory.
     bool awaits_silent_peer = false;             ///< One of them has only just become silent.
+    /// The assigned fragments of a segment would not survive a tolerated loss.
+    bool has_endangered_segment = false;
   };
 
   /// Returns StorageStatus::redundancy_obstacle for a working disk. Requires that `mutex_` is held.
@@ -67,8 +69,8 @@ class Repairer {
   void free_moved_fragments(const PlacementView& view);
   void count_unrecoverable_fragments();
   void add_unchecked_peers(const PlacementView& view, const Triggers& triggers);
-  /// Returns the healthy peers that have not replied.
-  std::set<NodeId> find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments);
+  /// Leaves PassOutcome::completed_triggers and PassOutcome::awaits_silent_peer unset.
+  PassOutcome find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments);
   /// Returns false if another attempt may succeed.
   bool rebuild_fragment(const FragmentId& fragment, bool is_urgent);
   void start_scrub_if_due();

@@ -22,6 +22,7 @@ struct Replica {
   NodeId node = 0;
   std::uint8_t fragment_index = 0;
   bool is_assigned = false;                ///< `node` is the present holder.
+  bool is_released = false;                ///< See Stripe::released_slots.
   std::optional<FragmentPresence> answer;  ///< Empty if the node was not asked, or has not replied.
 
   bool has_presence(Presence minimum) const { return answer && answer->presence >= minimum; }
@@ -79,9 +80,10 @@ class SegmentProbe {
       throw UnavailableError("the placement log is older than a segment");
     }
     SegmentState state{segment};
-    for (const auto& [index, holders, absent_holders] : locate_fragments(placement_, segment)) {
+    for (const auto& [index, holders, absent_holders, is_released] : locate_sources(placement_, segment)) {
       for (auto holder = holders.rbegin(); holder != holders.rend(); ++holder)
-        state.replicas.push_back({*holder, static_cast<std::uint8_t>(index), holder == holders.rbegin()});
+        state.replicas.push_back(
+            {*holder, static_cast<std::uint8_t>(index), holder == holders.rbegin(), is_released});
     }
     return state;
   }
@@ -184,6 +186,7 @@ class SegmentProbe {
     std::vector<NodeId> holders;
     std::vector<NodeId> lacking_nodes;
     for (const Replica& replica : state.replicas) {
+      if (replica.is_released) continue;
       if (!replica.has_presence(Presence::kStored) || !placement_.get_topology().contains(replica.node)) {
         if (replica.is_assigned) lacking_nodes.push_back(replica.node);
       } else if (!is_stored[replica.fragment_index]) {
@@ -192,10 +195,9 @@ class SegmentProbe {
       }
     }
     const Locator locator = get_locator(state.segment);
-    const bool is_redundant =
-        holders.size() - loss_model_.find_worst_loss(holders).fragment_count >= locator.data_count;
+    const bool is_redundant = loss_model_.survives_each_loss(holders, locator.data_count);
     const bool is_rebuilt = std::ranges::all_of(state.replicas, [&](const Replica& replica) {
-      return is_stored[replica.fragment_index] || !is_removed(replica.node);
+      return is_stored[replica.fragment_index] || replica.is_released || !is_removed(replica.node);
     });
     // A segment of the current placement was written without the removed nodes.
     const bool is_relocated = locator.placement_version == placement_.get_version() ||

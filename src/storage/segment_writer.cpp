@@ -20,6 +20,8 @@ constexpr Clock::duration kResendInterval = 250ms;
 constexpr Clock::duration kFailureBackoff = 2s;
 constexpr Clock::duration kDeferralInterval = 100ms;
 constexpr Clock::duration kMaxBacklogWait = 100ms;
+/// Writes that depend on a confirmed outage have it renewed after half of this time.
+constexpr Clock::duration kMaxConfirmationAge = 10s;
 
 std::uint64_t draw_first_segment_id() {
   std::random_device device;
@@ -71,6 +73,11 @@ SegmentWriter::SegmentWriter(const StorageOptions& options, Transport& transport
       node_(transport.get_node_id()),
       tracker_(tracker),
       next_segment_ids_{draw_first_segment_id(), draw_first_segment_id(), draw_first_segment_id()},
+      majority_probe_(transport, options.operation_timeout,
+                      [this] {
+                        const Lock lock(mutex_);
+                        wake_loop();
+                      }),
       calls_(transport, options.operation_timeout),
       thread_([this](std::stop_token stop_token) { run_loop(std::move(stop_token)); }) {}
 
@@ -117,9 +124,9 @@ std::map<NodeId, std::uint64_t> SegmentWriter::collect_lagging_nodes(const Place
   while (!written_stripes_.empty() && written_stripes_.begin()->first < placement.get_version()) {
     const auto entry = *written_stripes_.begin();
     lock.unlock();
-    const Stripe& stripe = placement.get_stripes(entry.first).at(entry.second);
+    const Stripe* const stripe = placement.find_stripe(entry.first, entry.second);
     lock.lock();
-    add_later_holders(stripe);
+    if (stripe != nullptr) add_later_holders(*stripe);
     written_stripes_.erase(entry);
   }
   return lagging_nodes_;
@@ -153,11 +160,12 @@ std::vector<FragmentId> SegmentWriter::take_abandoned_segments() {
 void SegmentWriter::run_loop(std::stop_token stop_token) {
   Lock lock(mutex_);
   while (work_available_.wait(lock, stop_token, [&] { return !active_writes_.empty(); })) {
-    work_available_.wait_for(lock, stop_token, kPollInterval, [&] { return has_new_failure_; });
-    has_new_failure_ = false;
+    work_available_.wait_for(lock, stop_token, kPollInterval, [&] { return has_new_event_; });
+    has_new_event_ = false;
     for (const auto& write : std::vector(active_writes_)) {
       if (write->content) advance_write(write, lock);
     }
+    if (std::exchange(needs_majority_probe_, false)) probe_majority(*tracker_.get_view(), lock);
   }
 }
 
@@ -185,7 +193,9 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
   const std::shared_ptr<const PlacementView> view = tracker_.get_view();
   if (!view->is_writable) return;
 
-  WritePlan plan = plan_attempt(*write, *view);
+  std::optional<WritePlan> planned = plan_attempt(*write, *view);
+  if (!planned) return;
+  WritePlan& plan = *planned;
   // Without a feasible plan, every slot gets a full copy. One large write at a time bounds the memory, and
   // the copies would only queue behind the fragments of an attempt that can still succeed.
   if (!plan.is_feasible() && plan.segment.size > kMaxSmallSegmentSize &&
@@ -261,16 +271,55 @@ void SegmentWriter::add_later_holders(const Stripe& stripe) {
   }
 }
 
-WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& view) {
-  const Clock::time_point now = Clock::now();
-  const auto is_usable = [&](NodeId node) {
-    const Holder& holder = holders_[node];
-    return view.healthy_nodes.contains(node) && write.attempts.size() < kMaxAttemptCount &&
-           !holder.is_stalled && !is_backlogged(holder) && now >= holder.backoff_deadline;
+bool SegmentWriter::is_usable(NodeId node, const PlacementView& view) const {
+  if (!view.healthy_nodes.contains(node)) return false;
+  const auto entry = holders_.find(node);
+  if (entry == holders_.end()) return true;
+  const Holder& holder = entry->second;
+  return !holder.is_stalled && !is_backlogged(holder) &&
+         (holder.backoff_deadline == Clock::time_point() || Clock::now() >= holder.backoff_deadline);
+}
+
+std::optional<WritePlan> SegmentWriter::plan_attempt(const Write& write, const PlacementView& view) {
+  const PlacementLog& placement = view.placement->get_job_log(write.group.job_id);
+  WriteRequest request{write.segment_id,
+                       write.content->size(),
+                       write.group.retention,
+                       view.cluster_size,
+                       [&](NodeId node) { return is_usable(node, view); },
+                       write.session->epoch_number};
+  const auto count_surplus = [&](Clock::duration max_confirmation_age) {
+    request.confirmed_outage = majority_probe_.get_confirmed_outage(max_confirmation_age);
+    std::erase_if(request.confirmed_outage, [&](NodeId node) {
+      return placement.get_topology().contains(node) && is_usable(node, view);
+    });
+    return count_surplus_holders(placement, request);
   };
-  return plan_write(view.placement->get_job_log(write.group.job_id),
-                    {write.segment_id, write.content->size(), write.group.retention, view.cluster_size,
-                     is_usable, write.session->epoch_number});
+  // Without a surplus, the write would wait for its slowest holder.
+  if (count_surplus(kMaxConfirmationAge / 2) <= 0) {
+    needs_majority_probe_ = true;
+    if (count_surplus(kMaxConfirmationAge) < 0) {
+      last_error_ = "this node reaches no majority of the members";
+      return std::nullopt;
+    }
+  }
+  if (write.attempts.size() >= kMaxAttemptCount) request.is_usable = [](NodeId) { return false; };
+  return plan_write(placement, request);
+}
+
+void SegmentWriter::probe_majority(const PlacementView& view, Lock& lock) {
+  std::set<NodeId> usable_nodes;
+  std::set<NodeId> unusable_nodes;
+  for (const auto& member : view.placement->get_roster().list_members())
+    (is_usable(member.first, view) ? usable_nodes : unusable_nodes).insert(member.first);
+  lock.unlock();
+  majority_probe_.start_probe(usable_nodes, std::move(unusable_nodes));
+  lock.lock();
+}
+
+void SegmentWriter::wake_loop() {
+  has_new_event_ = true;
+  work_available_.notify_one();
 }
 
 void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lock) {
@@ -332,9 +381,7 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
     if (attempt.is_acknowledged) ++lagging_nodes_[node];
     write->has_failed_call = true;
     last_error_ = result.error;
-    has_new_failure_ = true;
-    work_available_.notify_one();
-    return;
+    return wake_loop();
   }
   holder.backoff_deadline = {};
   attempt.progress_time = write->progress_time = Clock::now();

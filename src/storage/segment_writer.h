@@ -10,6 +10,7 @@
 
 #include "storage/call_scope.h"
 #include "storage/fragment_record.h"
+#include "storage/majority_probe.h"
 #include "storage/memory_shares.h"
 #include "storage/placement_tracker.h"
 #include "storage/session.h"
@@ -18,7 +19,8 @@ namespace dfamin::storage {
 
 /// Encodes segments and sends their fragments. A write completes with a quorum, which leaves out its slowest
 /// holders. If more holders fail or stall than that allows, the segment is encoded again without them, with
-/// fewer data fragments, and the first attempt to reach its quorum wins. Thread-safe.
+/// fewer data fragments, and the first attempt to reach its quorum wins. A node in a cut-off minority
+/// completes no write: see count_surplus_holders. Thread-safe.
 class SegmentWriter {
  public:
   SegmentWriter(const StorageOptions& options, Transport& transport, const PlacementTracker& tracker);
@@ -67,7 +69,11 @@ class SegmentWriter {
   bool has_recent_backlog() const;
   /// Counts the holders of the slots of `stripe` that a write does not fill as lagging.
   void add_later_holders(const Stripe& stripe);
-  WritePlan plan_attempt(const Write& write, const PlacementView& view);
+  bool is_usable(NodeId node, const PlacementView& view) const;
+  /// Returns nothing while this node may be in a cut-off minority.
+  std::optional<WritePlan> plan_attempt(const Write& write, const PlacementView& view);
+  void probe_majority(const PlacementView& view, Lock& lock);
+  void wake_loop();
   void send_fragments(const std::shared_ptr<Write>& write, Lock& lock);
   void handle_reply(const std::shared_ptr<Write>& write, Attempt& attempt, unsigned index,
                     const CallResult& result);
@@ -85,7 +91,8 @@ class SegmentWriter {
   mutable std::mutex mutex_;  ///< Guards the members below, and every Write.
   std::condition_variable_any work_available_;
   std::condition_variable capacity_available_;
-  bool has_new_failure_ = false;
+  bool has_new_event_ = false;  ///< The loop should not wait for its next poll.
+  bool needs_majority_probe_ = false;
   /// For large and for small segments, so that each kind rotates evenly over the holders, and for
   /// checkpoints, whose IDs show their order.
   std::array<std::uint64_t, 3> next_segment_ids_;
@@ -99,6 +106,7 @@ class SegmentWriter {
   std::vector<FragmentId> abandoned_segments_;
   std::uint64_t straggler_count_ = 0;  ///< Pending fragments of acknowledged attempts.
   std::optional<std::string> last_error_;
+  MajorityProbe majority_probe_;
   CallScope calls_;
   std::jthread thread_;
 };

@@ -23,7 +23,7 @@ void return_slots(Stripe& stripe, const Roster& roster) {
   std::erase_if(stripe.absent_holders, [](const auto& entry) { return entry.second.empty(); });
 }
 
-void evacuate_stripes(std::vector<Stripe>& stripes, const Roster& roster) {
+void evacuate_stripes(std::vector<Stripe>& stripes, const Roster& roster, StripeLayout layout) {
   for (Stripe& stripe : stripes) {
     for (unsigned slot = 0; slot < stripe.slots.size(); ++slot) {
       if (const NodeId holder = stripe.slots[slot].back(); roster.is_absent(holder))
@@ -32,15 +32,15 @@ void evacuate_stripes(std::vector<Stripe>& stripes, const Roster& roster) {
   }
   // Parity for a further minority beside those that are down could take many times the space of the data.
   adapt_stripes(stripes, roster.topology,
-                roster.suspended_nodes.empty() ? StripeLayout::kByMargin : StripeLayout::kByLossModel,
-                roster.suspended_nodes);
+                roster.suspended_nodes.empty() ? layout : StripeLayout::kByLossModel, roster.suspended_nodes);
 }
 
 /// Finds running holders for the slots that have none.
 class SubstituteSelector {
  public:
-  SubstituteSelector(std::vector<Stripe>& stripes, const Roster& roster, std::uint32_t version)
-      : stripes_(stripes), roster_(roster), version_(version) {
+  SubstituteSelector(std::vector<Stripe>& stripes, const Roster& roster, std::uint32_t version,
+                     StripeLayout layout)
+      : stripes_(stripes), roster_(roster), version_(version), layout_(layout) {
     for (const Stripe& stripe : stripes) {
       for (const NodeId holder : stripe.list_holders()) ++slot_counts_[holder];
     }
@@ -79,17 +79,28 @@ class SubstituteSelector {
     return get_margin(stripe) < static_cast<int>(stripe.width / 3);
   }
 
+  /// The running holders that every segment of `stripe` can lose, unless it has a copy on each of them.
+  int get_guaranteed_margin(const Stripe& stripe) const {
+    const int avoided_count = std::ranges::count_if(stripe.avoided_slots, [&](unsigned slot) {
+      return !roster_.topology.contains(stripe.slots[slot].back());
+    });
+    // Assumes one data fragment fewer for each avoided slot, which a write does not always choose.
+    if (layout_ < StripeLayout::kByWorstLoss) return get_margin(stripe) + avoided_count;
+    const int spare_count = count_spare_slots(stripe);
+    const int vacant_count = stripe.slots.size() - list_live_holders(stripe).size();
+    const int added_count = stripe.slots.size() - stripe.width;
+    // A segment has all its parity in any slots, but its quorum was in those that its write has not avoided.
+    return std::max(spare_count, std::min<int>(spare_count, added_count + stripe.tolerance) + avoided_count) -
+           vacant_count;
+  }
+
   /// Whether a tolerated loss would break `stripe`, although no member is left to wait for.
   bool depends_on_retired_nodes(const Stripe& stripe) const {
     if (!roster_.suspended_nodes.empty()) return false;
-    // No segment counts on a slot that its write has avoided.
-    int margin = get_margin(stripe);
-    for (const unsigned slot : stripe.avoided_slots)
-      margin += roster_.topology.contains(stripe.slots[slot].back()) ? 0 : 1;
     const std::vector<NodeId> holders = list_live_holders(stripe);
     const unsigned lost_count =
-        LossModel(roster_.topology, {}, StripeLayout::kByMargin).find_worst_loss(holders).fragment_count;
-    return std::cmp_less(margin, lost_count) || holders.size() == lost_count;
+        LossModel(roster_.topology, {}, layout_).find_worst_loss(holders).fragment_count;
+    return std::cmp_less(get_guaranteed_margin(stripe), lost_count) || holders.size() == lost_count;
   }
 
   /// Returns false if no slot moves.
@@ -164,13 +175,14 @@ class SubstituteSelector {
   std::vector<Stripe>& stripes_;
   const Roster& roster_;
   const std::uint32_t version_;
+  const StripeLayout layout_;
   absl::flat_hash_map<NodeId, unsigned> slot_counts_;  ///< Valid for the nodes that run.
 };
 
 }  // namespace
 
-std::vector<Stripe> build_member_stripes(const Roster& roster) {
-  std::vector<Stripe> stripes = build_stripes(roster.list_members(), StripeLayout::kByMargin);
+std::vector<Stripe> build_member_stripes(const Roster& roster, StripeLayout layout) {
+  std::vector<Stripe> stripes = build_stripes(roster.list_members(), layout);
   for (Stripe& stripe : stripes) {
     for (unsigned slot = 0; slot < stripe.width; ++slot) {
       if (roster.is_absent(stripe.slots[slot].back())) stripe.avoided_slots.insert(slot);
@@ -179,14 +191,15 @@ std::vector<Stripe> build_member_stripes(const Roster& roster) {
   return stripes;
 }
 
-void reassign_slots(std::vector<Stripe>& stripes, const Roster& roster, std::uint32_t version) {
+void reassign_slots(std::vector<Stripe>& stripes, const Roster& roster, std::uint32_t version,
+                    StripeLayout layout) {
   for (Stripe& stripe : stripes) return_slots(stripe, roster);
-  if (roster.is_evacuation) return evacuate_stripes(stripes, roster);
-  SubstituteSelector(stripes, roster, version).fill_vacant_slots();
+  if (roster.is_evacuation) return evacuate_stripes(stripes, roster, layout);
+  SubstituteSelector(stripes, roster, version, layout).fill_vacant_slots();
   // A larger cluster tolerates larger losses. Adapting to that during an outage would add parity for the
   // outage.
   if (roster.suspended_nodes.empty())
-    adapt_stripes(stripes, roster.topology, StripeLayout::kByMargin, {}, /*replaces_absent_holders=*/false);
+    adapt_stripes(stripes, roster.topology, layout, {}, /*replaces_absent_holders=*/false);
   for (Stripe& stripe : stripes) {
     const std::vector<NodeId> holders = stripe.list_holders();
     stripe.has_shared_holders = std::set(holders.begin(), holders.end()).size() < holders.size();

@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "storage/loss_model.h"
+#include "storage/stripe_partition.h"
 
 namespace dfamin::storage {
 namespace {
@@ -19,7 +20,7 @@ namespace {
 /// journal/adjacent-losses.md.
 constexpr std::size_t kMinStripeCountForExtraParity = 8;
 constexpr unsigned kExtraParityCount = 2;
-/// With kByMargin, a segment's data fragments are at most this share of its stripe, rounded up.
+/// From kByMargin on, a segment's data fragments are at most this share of its stripe, rounded up.
 constexpr unsigned kMaxDataPercent = 45;
 
 using Counts = absl::flat_hash_map<std::uint32_t, unsigned>;
@@ -128,9 +129,22 @@ unsigned compute_tolerance(unsigned width, unsigned worst_third_count) {
   return std::min(minority, std::max((width + 2) / 3, worst_third_count));
 }
 
-/// The slots that any segment of `stripe` can lose once it has all its fragments.
-unsigned count_spare_slots(const Stripe& stripe) {
-  return stripe.slots.size() - count_data_fragments(stripe, /*stripe_count=*/1);
+/// Round-robin in the order of the zones can give a stripe adjacent nodes, if the zones alternate. It is
+/// otherwise the most even partition.
+StripePartition select_partition(StripePartition round_robin, const Topology& topology,
+                                 const NodePositions& positions) {
+  const LossModel loss_model(topology, {}, StripeLayout::kByWorstLoss);
+  const auto sum_worst_losses = [&](const StripePartition& partition) {
+    unsigned sum = 0;
+    for (const std::vector<NodeId>& holders : partition) {
+      sum += loss_model.find_worst_immediate_loss(holders).fragment_count +
+             loss_model.find_worst_loss(holders).fragment_count;
+    }
+    return sum;
+  };
+  const StripePartition balanced = partition_by_two_orders(list_nodes_by_position(topology),
+                                                           positions.get_nodes_by_zone(), round_robin.size());
+  return sum_worst_losses(balanced) < sum_worst_losses(round_robin) ? balanced : round_robin;
 }
 
 class StripeAdapter {
@@ -149,17 +163,20 @@ class StripeAdapter {
   /// Prefers parity that is written with a segment to slots that only repair fills.
   void fit_new_stripe(Stripe& stripe) {
     const std::vector<NodeId> holders = stripe.list_holders();
+    // Earlier layouts have these limits, which can be below the worst loss.
+    const bool has_limits = layout_ < StripeLayout::kByWorstLoss;
     if (loss_model_) {
-      const unsigned max_tolerance =
-          loss_model_->get_member_count() <= kMaxSmallClusterSize ? stripe.width - 1 : (stripe.width - 1) / 2;
+      const unsigned max_tolerance = has_limits && loss_model_->get_member_count() > kMaxSmallClusterSize
+                                         ? (stripe.width - 1) / 2
+                                         : stripe.width - 1;
       const unsigned lost_count = loss_model_->find_worst_immediate_loss(holders).fragment_count;
       stripe.tolerance = std::clamp(lost_count, stripe.tolerance, max_tolerance);
     }
     stripe.parity_count = compute_parity_count(stripe.width, stripe.tolerance);
-    if (loss_model_ && layout_ == StripeLayout::kByMargin) {
+    if (loss_model_ && layout_ >= StripeLayout::kByMargin) {
       const unsigned lost_count = loss_model_->find_worst_loss(holders).fragment_count;
       stripe.parity_count = std::max({stripe.parity_count, stripe.width * (100 - kMaxDataPercent) / 100,
-                                      std::min(lost_count, stripe.width * 2 / 3)});
+                                      has_limits ? std::min(lost_count, stripe.width * 2 / 3) : lost_count});
     }
     add_parity_slots(stripe);
   }
@@ -169,15 +186,36 @@ class StripeAdapter {
       if (!topology_.contains(holders.back())) assign_slot(holders, select_holder(stripe));
     }
     if (has_shared_holders(stripe)) balance_slots(stripe);
-    while (!tolerates_minority(stripe) && stripe.slots.size() < kMaxSlotCount) {
-      const NodeId holder = select_holder(stripe);
-      assign_slot(stripe.slots.emplace_back(), holder);
-    }
+    while (!tolerates_minority(stripe) && stripe.slots.size() < kMaxSlotCount)
+      add_slot(stripe, select_holder(stripe));
     if (positions_) spread_slots(stripe);
+    if (layout_ >= StripeLayout::kByWorstLoss) release_parity_slots(stripe);
     add_parity_slots(stripe);
   }
 
  private:
+  void add_slot(Stripe& stripe, NodeId holder) {
+    auto released = stripe.released_slots.extract(stripe.slots.size());
+    append_holder(stripe.slots.emplace_back(released ? std::move(released.mapped()) : std::vector<NodeId>()),
+                  holder);
+    ++total_slot_counts_[holder];
+  }
+
+  /// Only the last slot can go, because the index of a slot is that of its fragments.
+  void release_parity_slots(Stripe& stripe) {
+    while (loss_model_ && stripe.slots.size() > stripe.width) {
+      Stripe reduced = stripe;
+      reduced.slots.pop_back();
+      if (!tolerates_minority(reduced) ||
+          loss_model_->find_worst_loss(reduced.list_holders()).fragment_count > count_spare_slots(reduced))
+        break;
+      --total_slot_counts_[stripe.slots.back().back()];
+      reduced.absent_holders.erase(reduced.slots.size());
+      reduced.released_slots[reduced.slots.size()] = std::move(stripe.slots.back());
+      stripe = std::move(reduced);
+    }
+  }
+
   /// A slot outside the worst loss adds one to the slots that survive it, and takes none from another loss.
   void add_parity_slots(Stripe& stripe) {
     while (loss_model_) {
@@ -186,8 +224,7 @@ class StripeAdapter {
       Topology survivors = topology_;
       for (const NodeId node : loss.nodes) survivors.erase(node);
       if (survivors.empty()) break;
-      const NodeId holder = select_holder(stripe, survivors);
-      assign_slot(stripe.slots.emplace_back(), holder);
+      add_slot(stripe, select_holder(stripe, survivors));
     }
     stripe.has_shared_holders = has_shared_holders(stripe);
   }
@@ -260,7 +297,7 @@ class StripeAdapter {
   }
 
   void assign_slot(std::vector<NodeId>& holders, NodeId node) {
-    if (!holders.empty()) --total_slot_counts_[holders.back()];
+    --total_slot_counts_[holders.back()];
     append_holder(holders, node);
     ++total_slot_counts_[node];
   }
@@ -296,6 +333,10 @@ unsigned count_data_fragments(const Stripe& stripe, std::size_t stripe_count) {
   return std::max(stripe.width, parity_count + 1) - parity_count;
 }
 
+unsigned count_spare_slots(const Stripe& stripe) {
+  return stripe.slots.size() - count_data_fragments(stripe, /*stripe_count=*/1);
+}
+
 std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
                                   const Topology& suspended_nodes) {
   const NodePositions positions(topology);
@@ -307,11 +348,11 @@ std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
   }
 
   std::vector<Stripe> stripes((nodes.size() + kMaxStripeWidth - 1) / kMaxStripeWidth);
+  StripePartition partition = partition_round_robin(nodes, stripes.size());
+  if (layout >= StripeLayout::kByWorstLoss && stripes.size() > 1)
+    partition = select_partition(std::move(partition), topology, positions);
   for (std::size_t stripe_index = 0; stripe_index < stripes.size(); ++stripe_index) {
-    std::vector<NodeId> holders;
-    for (std::size_t index = stripe_index; index < nodes.size(); index += stripes.size()) {
-      holders.push_back(nodes[index]);
-    }
+    std::vector<NodeId>& holders = partition[stripe_index];
     interleave_nodes(holders, topology, &FailureDomains::host);
     interleave_nodes(holders, topology, &FailureDomains::zone);
     Stripe& stripe = stripes[stripe_index];

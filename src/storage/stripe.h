@@ -40,11 +40,16 @@ enum class StripeLayout : std::uint8_t {
   kByLossModel,
   /// Likewise with larger losses, but an outage adds no slots. See slot_reassignment.h.
   kByMargin,
+  /// Likewise, but the stripes are spread over zones and positions at once, the tolerance and the parity are
+  /// never below the worst loss, and slots that have become unnecessary are released.
+  kByWorstLoss,
 };
+
+inline constexpr StripeLayout kCurrentLayout = StripeLayout::kByWorstLoss;
 
 /// Returns the most members of a cluster that tolerates the loss of any minority.
 constexpr unsigned get_any_minority_limit(StripeLayout layout) {
-  return layout == StripeLayout::kByMargin ? kMaxStripeWidth : kMaxSmallClusterSize;
+  return layout >= StripeLayout::kByMargin ? kMaxStripeWidth : kMaxSmallClusterSize;
 }
 
 struct Stripe {
@@ -63,6 +68,9 @@ struct Stripe {
   std::set<unsigned> avoided_slots;
   /// By slot, the absent nodes that it has been taken from and returns to. The first has precedence.
   std::map<unsigned, std::vector<NodeId>> absent_holders;
+  /// Added slots that are no longer needed, by their index from `slots.size()` on. Their fragments are read
+  /// until they are freed, but not rebuilt.
+  std::map<unsigned, std::vector<NodeId>> released_slots;
 
   /// The current holder of each slot.
   std::vector<NodeId> list_holders() const;
@@ -78,6 +86,9 @@ unsigned compute_parity_count(unsigned width, unsigned tolerance);
 unsigned count_written_parity(const Stripe& stripe, unsigned tolerance, std::size_t stripe_count);
 /// Of a large segment that is written while all holders run.
 unsigned count_data_fragments(const Stripe& stripe, std::size_t stripe_count);
+
+/// The slots that any segment of `stripe` can lose once it has all its fragments.
+unsigned count_spare_slots(const Stripe& stripe);
 
 /// Partitions the nodes into stripes of near-equal width, each spread evenly. Any run of consecutive slots is
 /// spread over zones and hosts too. `suspended_nodes` are the members that get no slot because they are down.

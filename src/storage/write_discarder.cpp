@@ -40,7 +40,7 @@ std::map<NodeId, std::vector<FragmentId>> WriteDiscarder::plan_calls() {
     // Repair can copy the segment to any later holder.
     std::set<NodeId> holders;
     for (const FragmentHolders& fragment :
-         locate_fragments(view->placement->get_job_log(segment.job_id), segment.segment))
+         locate_sources(view->placement->get_job_log(segment.job_id), segment.segment))
       holders.insert(fragment.holders.begin(), fragment.holders.end());
     std::erase_if(holders,
                   [&](NodeId node) { return finished.contains(node) || view->drained_nodes.contains(node); });

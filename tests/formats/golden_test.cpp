@@ -285,6 +285,14 @@ TEST_F(GoldenTest, PlacementLog) {
   append_version(Kind::kJoin, 72, 75, {{0, Kind::kRetire, 10}, {0, Kind::kUnmarkFull, 40}});
   append_version(Kind::kLeave, 0, 1, {{0, Kind::kEvacuate}});
   append_version(Kind::kJoin, 11, 30);
+  // Alternating zones of three nodes, and then a retirement that leaves one stripe.
+  std::vector<storage::PlacementEvent> racks = {{0, Kind::kAdoptWorstLossRule}};
+  for (NodeId node = 0; node < 75; ++node) racks.push_back({0, Kind::kJoin, node, {node % 25, node}});
+  encoded = storage::PlacementLog(encoded).encode_extended(racks);
+  append_version(Kind::kLeave, 32, 75, {{0, Kind::kEvacuate}});
+  append_version(Kind::kSuspend, 7, 8);
+  append_version(Kind::kRetire, 7, 8);
+  append_version(Kind::kJoin, 7, 8);
   expect_unchanged("placement-log", read_version(view_as_bytes(encoded)), copy_bytes(encoded));
   for (const Bytes& golden : read_all_versions("placement-log")) {
     const storage::PlacementLog log(view_as_text(golden));

@@ -55,11 +55,12 @@ std::vector<NodeId> list_node_counts() {
 std::vector<WritePlan> plan_writes(const PlacementLog& placement, NodeId down_begin = 0,
                                    NodeId down_end = 0) {
   std::vector<WritePlan> plans;
+  const std::set<NodeId> down_nodes = make_node_range(down_begin, down_end);
   for (std::uint64_t id = 0; id < placement.get_stripes(placement.get_version()).size(); ++id) {
     for (const std::uint64_t size : kSegmentSizes) {
       plans.push_back(
           plan_write(placement, {id, size, Retention::kInput, placement.get_topology().size(),
-                                 [&](NodeId node) { return node < down_begin || node >= down_end; }}));
+                                 [&](NodeId node) { return !down_nodes.contains(node); }, 0, down_nodes}));
     }
   }
   return plans;
@@ -129,7 +130,8 @@ TEST(AdjacentLossTest, SegmentsOfAnOldLogMigrate) {
       endangered_count += survives_any_third(old_placement, plan.segment) ? 0 : 1;
       ASSERT_TRUE(survives_any_third(placement, plan.segment)) << node_count;
       const std::vector<FragmentHolders> fragments = locate_fragments(placement, plan.segment);
-      for (const auto& [index, holders, absent_holders] : locate_fragments(old_placement, plan.segment))
+      for (const auto& [index, holders, absent_holders, is_released] :
+           locate_fragments(old_placement, plan.segment))
         ASSERT_EQ(std::ranges::count(fragments.at(index).holders, holders.back()), 1) << node_count;
     }
   }

@@ -142,7 +142,7 @@ TEST(PlacementTest, RejectsMalformedLog) {
   const std::string encoded = PlacementLog().encode_extended(std::vector<PlacementEvent>(1));
   EXPECT_EQ(PlacementLog(encoded).get_version(), 1);
   EXPECT_THROW(PlacementLog(encoded.substr(0, encoded.size() - 1)), CorruptDataError);
-  EXPECT_THROW(PlacementLog("\x05" + encoded.substr(1)), UnsupportedVersionError);
+  EXPECT_THROW(PlacementLog("\x06" + encoded.substr(1)), UnsupportedVersionError);
 }
 
 }  // namespace

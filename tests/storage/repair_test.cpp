@@ -1,3 +1,5 @@
+#include "storage/fragment_record.h"
+#include "storage/protocol.h"
 #include "tests/storage/stored_segments.h"
 #include "tests/support/wait_until.h"
 
@@ -37,6 +39,22 @@ class RepairTest : public testing::Test {
     wait_for_redundancy();
     const fs::path pack = cluster->get_directory(1) / "7-0-0.pack";
     corrupt_byte(pack, fs::file_size(pack) - 1);
+  }
+
+  /// Stores, on the first nodes, the fragments of a segment whose locator `change_locator` has altered.
+  void store_altered_segment(const std::function<void(Locator&)>& change_locator) {
+    SegmentRef segment = stored.segments.back();
+    Locator locator = get_locator(segment);
+    ++locator.segment_id;
+    change_locator(locator);
+    segment.locator = std::bit_cast<decltype(SegmentRef::locator)>(locator);
+    std::vector<Bytes> records = encode_segment(kTestJobId + 1, segment, stored.contents.back());
+    for (NodeId node = 0; node < node_count; ++node) {
+      cluster->get_transport(0)
+          .call_method(node, Lane::kBulk, kWriteFragment, std::move(records.at(node)), 60s)
+          .get();
+      cluster->start_node(node);
+    }
   }
 
   /// Stops `nodes` beyond the replacement delay, and starts them again. Expects that no `used_bytes` change.
@@ -140,6 +158,39 @@ TEST_F(RepairTest, RestartedNodeIsRedundantOnlyAfterItsScrub) {
   cluster->start_node(1);
   wait_for_redundancy();
   expect_readable_from({1});
+}
+
+TEST_F(RepairTest, NodeWithAFullDiskAndAMissedWriteStillScrubs) {
+  start_cluster(3);
+  corrupt_fragment();
+  cluster->stop_node(1);
+  stored.write_segments(*cluster->open_store(0), {100'000});
+  cluster->options.reserved_disk_bytes = std::uint64_t{1} << 60;
+  cluster->start_node(1);
+  EXPECT_TRUE(wait_until([&] { return get_status(1).corrupt_fragment_count == 1; }));
+  EXPECT_TRUE(wait_until([&] { return get_status(1).redundancy_obstacle.starts_with("the disk is full"); }));
+}
+
+TEST_F(RepairTest, FragmentsOfADivergedLogDoNotStopTheRepair) {
+  start_cluster(3);
+  store_altered_segment([](Locator& locator) { locator.stripe_index = 5; });
+  store_altered_segment([](Locator& locator) {
+    locator.preferred_slots = UINT16_MAX;
+    locator.data_count = 8;
+    locator.fragment_count = 16;
+  });
+  write_and_wait();
+  expect_readable_from({2});
+}
+
+TEST_F(RepairTest, SegmentWithTooLittleParityIsNotFullyRedundant) {
+  start_cluster(3);
+  store_altered_segment([](Locator& locator) { locator.data_count = 3; });
+  EXPECT_TRUE(wait_until([&] {
+    return std::ranges::any_of(make_node_range(0, node_count), [&](NodeId node) {
+      return get_status(node).redundancy_obstacle == "a segment has too few fragments for a tolerated loss";
+    });
+  }));
 }
 
 TEST_F(RepairTest, ReadAvoidsCorruptFragmentAndTriggersItsRepair) {

@@ -1,14 +1,13 @@
 #include "tests/storage/simulated_fleet.h"
 
-#include <bitset>
-
 #include "cluster/membership/retirement.h"
 #include "storage/placement_change.h"
 
 namespace dfamin::storage {
 
-SimulatedFleet::SimulatedFleet(unsigned node_count, unsigned zone_count, unsigned seed)
-    : random(seed), zone_count_(zone_count) {
+SimulatedFleet::SimulatedFleet(unsigned node_count, std::function<unsigned(NodeId)> get_zone, unsigned seed,
+                               StripeLayout layout)
+    : get_zone(std::move(get_zone)), random(seed), layout_(layout) {
   while (view_.nodes.size() < node_count) add_node();
   start_times_.clear();
   advance_time(kStep);
@@ -47,21 +46,32 @@ void SimulatedFleet::remove_node(NodeId node) {
   destroy_node(node);
 }
 
-void SimulatedFleet::write_segments() {
+std::vector<WritePlan> SimulatedFleet::write_segments(const std::set<NodeId>& slow_nodes) {
   update_placement();
+  WriteRequest request{
+      .retention = Retention::kResult, .cluster_size = list_members().size(), .is_usable = [&](NodeId node) {
+        return view_.is_healthy(node) && !slow_nodes.contains(node);
+      }};
+  // Release 0.5.0 needs no minimum of holders, as if all were confirmed.
+  for (const NodeId node : list_members()) {
+    if (layout_ != kCurrentLayout || !request.is_usable(node)) request.confirmed_outage.insert(node);
+  }
+  std::vector<WritePlan> plans;
   const std::uint64_t first_id = random();
   for (std::size_t index = 0; index < placement_->get_stripes(placement_->get_version()).size(); ++index) {
     for (const std::uint64_t size : {std::uint64_t{4} << 20, std::uint64_t{random() % 40'000}}) {
-      const WritePlan plan =
-          plan_write(*placement_, {first_id + index, size, Retention::kResult, list_members().size(),
-                                   [&](NodeId node) { return view_.is_healthy(node); }});
+      request.segment_id = first_id + index;
+      request.size = size;
+      const WritePlan plan = plan_write(*placement_, request);
       if (!plan.is_feasible()) continue;
+      plans.push_back(plan);
       Segment& segment = segments_.emplace_back(Segment{plan.segment});
       for (unsigned fragment = 0; fragment < plan.quorum; ++fragment)
         segment.fragments.emplace(plan.holders[fragment], fragment);
     }
   }
   needs_repair_ = true;
+  return plans;
 }
 
 void SimulatedFleet::advance_time(std::chrono::seconds duration) {
@@ -69,7 +79,7 @@ void SimulatedFleet::advance_time(std::chrono::seconds duration) {
     if (std::exchange(needs_repair_, false)) {
       for (Segment& segment : segments_) repair_segment(segment);
     }
-    retire_nodes();
+    if (!delays_retirement) retire_nodes();
     update_placement();
   }
 }
@@ -85,6 +95,15 @@ std::set<NodeId> SimulatedFleet::list_members() const {
 std::set<NodeId> SimulatedFleet::list_running_nodes() const {
   const std::vector<NodeId> nodes = view_.get_healthy_node_ids();
   return {nodes.begin(), nodes.end()};
+}
+
+std::vector<SimulatedFleet::ReadableFragments> SimulatedFleet::list_readable_fragments() const {
+  std::vector<ReadableFragments> fragments;
+  fragments.reserve(segments_.size());
+  for (const Segment& segment : segments_)
+    fragments.push_back(
+        find_readable_fragments(segment, locate_fragments(*placement_, segment.reference), {}));
+  return fragments;
 }
 
 unsigned SimulatedFleet::count_unreadable_segments(const std::set<NodeId>& lost_nodes) const {
@@ -142,7 +161,7 @@ void SimulatedFleet::update_placement() {
   for (const auto& [node, info] : view_.nodes) {
     members.push_back({.node = node,
                        .host = std::to_string(node),
-                       .zone = std::to_string(node % zone_count_),
+                       .zone = std::to_string(get_zone(node)),
                        .is_healthy = info.alive,
                        .is_removed = info.removed,
                        .is_drained = info.drained,
@@ -151,6 +170,11 @@ void SimulatedFleet::update_placement() {
   }
   const auto get_downtime = [&](NodeId node) { return time_ - stop_times_.at(node); };
   std::vector<PlacementEvent> events = propose_events(*placement_, members, get_downtime, kReplacementDelay);
+  if (layout_ != kCurrentLayout) {
+    std::erase_if(events,
+                  [](const auto& event) { return event.kind == PlacementEvent::Kind::kAdoptWorstLossRule; });
+    if (encoded_.empty()) events.push_back({.kind = PlacementEvent::Kind::kAdoptMarginRule});
+  }
   add_space_events(placement_->get_roster(), has_space, events);
   if (events.empty()) return;
   encoded_ = placement_->encode_extended(events);
@@ -161,25 +185,39 @@ void SimulatedFleet::update_placement() {
 
 void SimulatedFleet::repair_segment(Segment& segment) const {
   if (!is_readable(segment, {})) return;
+  std::map<unsigned, NodeId> holders;
+  bool is_complete = true;
   for (const FragmentHolders& location : locate_fragments(*placement_, segment.reference)) {
-    if (!view_.is_healthy(location.holders.back())) continue;
-    for (const NodeId holder : location.holders) {
-      if (view_.is_healthy(holder)) segment.fragments.erase({holder, location.fragment_index});
-    }
-    segment.fragments.emplace(location.holders.back(), location.fragment_index);
+    const NodeId holder = holders[location.fragment_index] = location.holders.back();
+    is_complete &= view_.is_healthy(holder) || placement_->get_roster().retired_nodes.contains(holder);
+    if (view_.is_healthy(holder)) segment.fragments.emplace(holder, location.fragment_index);
   }
+  std::erase_if(segment.fragments, [&](const auto& fragment) {
+    const auto holder = holders.find(fragment.second);
+    return view_.is_healthy(fragment.first) &&
+           (holder == holders.end() ? is_complete
+                                    : holder->second != fragment.first && view_.is_healthy(holder->second));
+  });
+}
+
+SimulatedFleet::ReadableFragments SimulatedFleet::find_readable_fragments(
+    const Segment& segment, std::span<const FragmentHolders> locations,
+    const std::set<NodeId>& lost_nodes) const {
+  ReadableFragments fragments{get_locator(segment.reference).data_count};
+  for (const FragmentHolders& location : locations) {
+    const auto holder = std::find_if(location.holders.rbegin(), location.holders.rend(), [&](NodeId node) {
+      return segment.fragments.contains({node, location.fragment_index}) && view_.nodes.at(node).alive &&
+             !lost_nodes.contains(node);
+    });
+    if (holder != location.holders.rend()) fragments.holders.push_back(*holder);
+  }
+  return fragments;
 }
 
 bool SimulatedFleet::is_readable(const Segment& segment, const std::set<NodeId>& lost_nodes) const {
-  std::bitset<kMaxSlotCount> is_available;
-  for (const FragmentHolders& location : locate_fragments(*placement_, segment.reference)) {
-    is_available[location.fragment_index] =
-        std::any_of(location.holders.rbegin(), location.holders.rend(), [&](NodeId node) {
-          return segment.fragments.contains({node, location.fragment_index}) && view_.nodes.at(node).alive &&
-                 !lost_nodes.contains(node);
-        });
-  }
-  return is_available.count() >= get_locator(segment.reference).data_count;
+  const ReadableFragments fragments =
+      find_readable_fragments(segment, locate_sources(*placement_, segment.reference), lost_nodes);
+  return fragments.holders.size() >= fragments.data_count;
 }
 
 }  // namespace dfamin::storage

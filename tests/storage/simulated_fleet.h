@@ -15,8 +15,20 @@ class SimulatedFleet {
   static constexpr std::chrono::seconds kStep{5};
   static constexpr std::chrono::seconds kReplacementDelay{20};
 
+  struct ReadableFragments {
+    unsigned data_count = 0;
+    std::vector<NodeId> holders;  ///< One for each distinct fragment.
+  };
+
   /// Node `i` is in zone `i % zone_count`.
-  SimulatedFleet(unsigned node_count, unsigned zone_count, unsigned seed);
+  SimulatedFleet(unsigned node_count, unsigned zone_count, unsigned seed)
+      : SimulatedFleet(
+            node_count, [=](NodeId node) { return node % zone_count; }, seed, kCurrentLayout) {}
+  /// With StripeLayout::kByMargin, it behaves like release 0.5.0 until upgrade_release.
+  SimulatedFleet(unsigned node_count, std::function<unsigned(NodeId)> get_zone, unsigned seed,
+                 StripeLayout layout);
+
+  void upgrade_release() { layout_ = kCurrentLayout; }
 
   NodeId add_node();
   void stop_node(NodeId node);
@@ -25,14 +37,17 @@ class SimulatedFleet {
   void destroy_node(NodeId node);
   /// Returns once the node is drained, and destroys it.
   void remove_node(NodeId node);
-  /// Writes a large and a small segment to each stripe that has a quorum.
-  void write_segments();
+  /// Writes a large and a small segment to each stripe that has a quorum, and returns their plans. The writer
+  /// also avoids the `slow_nodes`.
+  std::vector<WritePlan> write_segments(const std::set<NodeId>& slow_nodes = {});
   void advance_time(std::chrono::seconds duration);
 
   std::set<NodeId> list_members() const;
   std::set<NodeId> list_running_nodes() const;
   const PlacementLog& get_placement() const { return *placement_; }
   const std::string& get_encoded_placement() const { return encoded_; }
+  /// For each segment, the fragments that a read finds on the running nodes, without the released ones.
+  std::vector<ReadableFragments> list_readable_fragments() const;
   /// The segments that cannot be read from the running nodes other than `lost_nodes`.
   unsigned count_unreadable_segments(const std::set<NodeId>& lost_nodes = {}) const;
   /// The segments that would be unreadable without the minority of the members that has most of their
@@ -42,7 +57,9 @@ class SimulatedFleet {
   unsigned get_max_fragments_per_node() const;
   std::map<NodeId, std::uint64_t> get_stored_bytes() const;
 
-  std::set<NodeId> full_nodes;  ///< They answer that they have no space.
+  const std::function<unsigned(NodeId)> get_zone;
+  std::set<NodeId> full_nodes;     ///< They answer that they have no space.
+  bool delays_retirement = false;  ///< A node that stays down is only suspended.
   std::mt19937 random;
 
  private:
@@ -54,9 +71,12 @@ class SimulatedFleet {
   void retire_nodes();
   void update_placement();
   void repair_segment(Segment& segment) const;
+  ReadableFragments find_readable_fragments(const Segment& segment,
+                                            std::span<const FragmentHolders> locations,
+                                            const std::set<NodeId>& lost_nodes) const;
   bool is_readable(const Segment& segment, const std::set<NodeId>& lost_nodes) const;
 
-  const unsigned zone_count_;
+  StripeLayout layout_;
   std::chrono::seconds time_{};
   ClusterView view_;
   std::map<NodeId, std::chrono::seconds> start_times_;  ///< Of the added nodes.
