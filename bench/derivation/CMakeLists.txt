@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
 add_executable(derive-automaton main.cpp)
 target_include_directories(derive-automaton PRIVATE "${PROJECT_SOURCE_DIR}")
-target_link_libraries(derive-automaton PRIVATE CLI11::CLI11 absl::flat_hash_map dfamin_generate)
+target_link_libraries(derive-automaton PRIVATE CLI11::CLI11 dfamin_generate)
 set_target_properties(derive-automaton PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")

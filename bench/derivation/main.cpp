@@ -1,8 +1,8 @@
 // Derives benchmark inputs from given automata: products, and other numberings of the states.
-#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <thread>
 
 #include "bench/support/read_automaton.h"
@@ -35,8 +35,8 @@ class TableGenerator final : public Generator {
 Automaton multiply_automata(const Automaton& first, const Automaton& second, StateId max_state_count) {
   using StatePair = std::pair<StateId, StateId>;
   std::vector<StatePair> pairs = {{first.shape.start_state, second.shape.start_state}};
-  absl::flat_hash_map<StatePair, StateId> states = {{pairs[0], 0}};
-  absl::flat_hash_map<std::pair<Label, Label>, Label> labels = {{{0, 0}, 0}};
+  boost::unordered_flat_map<StatePair, StateId> states = {{pairs[0], 0}};
+  boost::unordered_flat_map<std::pair<Label, Label>, Label> labels = {{{0, 0}, 0}};
   DenseRows rows{.symbol_count = first.shape.symbol_count};
   for (std::size_t state = 0; state < pairs.size(); ++state) {
     const auto [first_state, second_state] = pairs[state];

@@ -1,6 +1,6 @@
 add_library(dfamin_statistics STATIC statistics.cpp)
 target_include_directories(dfamin_statistics PUBLIC "${PROJECT_SOURCE_DIR}" "${PROJECT_SOURCE_DIR}/src")
-target_link_libraries(dfamin_statistics PUBLIC dfamin_generate absl::flat_hash_map PkgConfig::zstd)
+target_link_libraries(dfamin_statistics PUBLIC dfamin_generate PkgConfig::zstd)
 
 find_package(CLI11 REQUIRED)
 add_executable(input-statistics main.cpp)

@@ -1,9 +1,9 @@
 #include "bench/input_statistics/statistics.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <zstd.h>
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <numeric>
 #include <stdexcept>
 #include <vector>
@@ -32,7 +32,7 @@ void visit_chunks(const RowSource& source, std::uint32_t first_chunk, std::uint3
 
 /// Removes the states that are alone in their block from `states`. Returns the number of blocks before that.
 std::size_t remove_singletons(std::span<const std::uint64_t> blocks, std::vector<StateId>& states) {
-  absl::flat_hash_map<std::uint64_t, StateId> block_sizes;
+  boost::unordered_flat_map<std::uint64_t, StateId> block_sizes;
   for (const StateId state : states) ++block_sizes[blocks[state]];
   std::erase_if(states, [&](StateId state) { return block_sizes[blocks[state]] == 1; });
   return block_sizes.size();

@@ -91,8 +91,13 @@ class MemoryBudget {
 /// The budget to which the program's allocator reports.
 MemoryBudget& get_process_budget();
 
-/// While it exists, the calling thread computes for a job: an allocation beyond the job's share of the limit
-/// throws std::bad_alloc. Allocations of other threads always proceed.
+/// operator new refuses no smaller allocation, because destructors, libraries and the shared state of the
+/// node's services make those. It only records the shortage, which interrupts the job.
+inline constexpr std::size_t kMinRefusableNewBytes = 64 << 10;
+
+/// While it exists, the calling thread computes for a job: a Buffer, or a container of kMinRefusableNewBytes,
+/// that exceeds the job's share of the limit throws std::bad_alloc. Allocations of other threads always
+/// proceed.
 class JobThreadScope {
  public:
   JobThreadScope();

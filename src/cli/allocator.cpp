@@ -111,9 +111,9 @@ void limit_stack_size() {
 constexpr std::size_t kReportSize = 64 << 10;
 constinit thread_local std::size_t unreported_bytes = 0;
 
-[[gnu::noinline]] void* report_and_allocate(std::size_t size, auto allocate) {
+[[gnu::noinline]] void* report_and_allocate(std::size_t size, bool is_refusable, auto allocate) {
   dfamin::MemoryBudget& budget = dfamin::get_process_budget();
-  const bool can_refuse = dfamin::can_refuse_allocation();
+  const bool can_refuse = is_refusable && dfamin::can_refuse_allocation();
   // Refusing the large allocations first makes the exception come from bulk data, not from shared state.
   const std::uint64_t percent =
       can_refuse && size >= kReportSize ? dfamin::kJobMemoryPercent : dfamin::kNodeMemoryPercent;
@@ -125,23 +125,25 @@ constinit thread_local std::size_t unreported_bytes = 0;
 }
 
 /// Returns the result of `allocate`, or null if the budget refuses `size` bytes.
-void* allocate_within_budget(std::size_t size, auto allocate) {
+void* allocate_within_budget(std::size_t size, bool is_refusable, auto allocate) {
   unreported_bytes += size;
-  return unreported_bytes < kReportSize ? allocate() : report_and_allocate(size, allocate);
+  return unreported_bytes < kReportSize ? allocate() : report_and_allocate(size, is_refusable, allocate);
 }
 
-void* throw_if_null(void* memory) { return memory != nullptr ? memory : throw std::bad_alloc(); }
+void* allocate_or_throw(std::size_t size, auto allocate) {
+  void* memory = allocate_within_budget(size, size >= dfamin::kMinRefusableNewBytes, allocate);
+  return memory != nullptr ? memory : throw std::bad_alloc();
+}
 
 }  // namespace
 
 // Containers allocate with operator new, and Buffer with reallocarray. jemalloc supplies operator delete.
 // NOLINTBEGIN(misc-new-delete-overloads,cert-dcl54-cpp,readability-inconsistent-declaration-parameter-name)
 void* operator new(std::size_t size) {
-  return throw_if_null(allocate_within_budget(size, [=] { return std::malloc(size); }));
+  return allocate_or_throw(size, [=] { return std::malloc(size); });
 }
 void* operator new(std::size_t size, std::align_val_t alignment) {
-  return throw_if_null(
-      allocate_within_budget(size, [=] { return aligned_alloc(static_cast<std::size_t>(alignment), size); }));
+  return allocate_or_throw(size, [=] { return aligned_alloc(static_cast<std::size_t>(alignment), size); });
 }
 void* operator new[](std::size_t size) { return operator new(size); }
 void* operator new[](std::size_t size, std::align_val_t alignment) { return operator new(size, alignment); }
@@ -149,7 +151,7 @@ void* operator new[](std::size_t size, std::align_val_t alignment) { return oper
 extern "C" void* reallocarray(void* memory, std::size_t count, std::size_t element_size) noexcept {
   std::size_t size = 0;
   if (__builtin_mul_overflow(count, element_size, &size)) return nullptr;
-  return allocate_within_budget(size, [=] { return std::realloc(memory, size); });
+  return allocate_within_budget(size, /*is_refusable=*/true, [=] { return std::realloc(memory, size); });
 }
 // NOLINTEND(misc-new-delete-overloads,cert-dcl54-cpp,readability-inconsistent-declaration-parameter-name)
 

@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_automaton absl::flat_hash_map)
+dfamin_add_module(dfamin_automaton)

@@ -50,8 +50,6 @@ void ReferenceIndex::find_reference(Row row, Search& search) const {
 
 bool ReferenceIndex::improve_reference(Row row, Search& search) const {
   sample_features(row, search.reference_row, kSampledFeatureCount, search.features);
-  for (const std::uint64_t feature : search.features)
-    first_entries_.prefetch(static_cast<std::uint32_t>(feature));
   std::vector<EntryIndex>& candidates = search.candidates;
   const std::size_t tried_count = candidates.size();
   for (const std::uint64_t feature : search.features) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "compact/record.h"
 
@@ -52,7 +52,7 @@ class ReferenceIndex {
   std::vector<Entry> entries_;
   Bytes records_;  ///< Ends with padding for the reads of a Record.
   /// The first entry that has each feature, by the feature's low bits.
-  absl::flat_hash_map<std::uint32_t, EntryIndex> first_entries_;
+  boost::unordered_flat_map<std::uint32_t, EntryIndex> first_entries_;
 };
 
 }  // namespace dfamin::compact

@@ -1,6 +1,6 @@
 #include "engine/run_count.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "automaton/renumbering.h"
 #include "base/hash.h"
@@ -23,7 +23,7 @@ bool is_incompressible(const Piece& piece, const Shape& shape) {
 std::uint64_t count_entries(const PackedRows& packed) {
   // A piece with more sets than this has random ones, which exhaust any limit.
   constexpr std::uint32_t kMaxSetCountPerPiece = 1024;
-  absl::flat_hash_set<std::pair<SymbolMask, std::uint16_t>> sets;
+  boost::unordered_flat_set<std::pair<SymbolMask, std::uint16_t>> sets;
   DenseRows rows;
   unpack_rows(packed, rows);
   std::uint64_t run_count = 0;

@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_rows dfamin_shardfile absl::flat_hash_map absl::strings)
+dfamin_add_module(dfamin_rows dfamin_shardfile absl::strings)

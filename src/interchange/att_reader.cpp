@@ -1,8 +1,8 @@
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
 
@@ -129,8 +129,7 @@ class AttReader {
   }
 
   void add_token(std::string_view text, std::uint64_t line_number) {
-    if (!token_indexes_.try_emplace(absl::string_view(text.data(), text.size()), tokens_.size()).second)
-      return;
+    if (!token_indexes_.try_emplace(std::string(text), tokens_.size()).second) return;
     if (tokens_.size() == kMaxSymbolCount) {
       reject_line(path_, line_number, fmt::format("file has more than {} symbols", kMaxSymbolCount));
     }
@@ -367,7 +366,7 @@ class AttReader {
   }
 
   void set_target(const AttLine& arc, const LineReader& reader) {
-    const auto entry = token_indexes_.find(absl::string_view(arc.symbol.data(), arc.symbol.size()));
+    const auto entry = token_indexes_.find(std::string(arc.symbol));
     reader.require_unchanged_file(entry != token_indexes_.end());
     StateId& target = rows_.get_row(arc.state)[tokens_[entry->second].symbol];
     if (target != kNoState && target != arc.target) {
@@ -450,7 +449,7 @@ class AttReader {
   bool has_state_zero_ = false;
   bool has_numerals_ = false;  ///< And no other symbols.
   std::vector<Token> tokens_;
-  absl::flat_hash_map<std::string, std::size_t> token_indexes_;
+  boost::unordered_flat_map<std::string, std::size_t> token_indexes_;
 
   std::set<std::string> numbered_names_;  ///< The decoded names that a table numbers above 0.
   SymbolNames symbol_names_;

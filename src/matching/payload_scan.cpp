@@ -1,7 +1,8 @@
 #include "matching/payload_scan.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
+
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/input_reader.h"
 
@@ -9,7 +10,7 @@ namespace dfamin {
 
 std::vector<RuleId> scan_payload(const Matcher& matcher, const std::string& path) {
   constexpr std::size_t kBlockBytes = 128 << 10;
-  absl::flat_hash_set<RuleId> rule_ids;
+  boost::unordered_flat_set<RuleId> rule_ids;
   std::span<const RuleId> latest_rules;
   const auto add_rules = [&](StateNumber state) {
     const std::span rules = matcher.get_rules(state);

@@ -6,10 +6,10 @@
 // differing pair has no match of it, that path is the answer. Only the other rules need their own search.
 #include "matching/rule_diff.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "base/units.h"
@@ -28,7 +28,7 @@ struct JointSymbol {
 
 std::vector<JointSymbol> list_joint_symbols(const ByteClasses& old_classes, const ByteClasses& new_classes) {
   std::vector<JointSymbol> symbols;
-  absl::flat_hash_set<std::pair<std::uint32_t, std::uint32_t>> known_symbols;
+  boost::unordered_flat_set<std::pair<std::uint32_t, std::uint32_t>> known_symbols;
   for (std::size_t byte = 0; byte < old_classes.size(); ++byte) {
     const std::optional<std::uint32_t>& old_symbol = old_classes[byte];
     const std::optional<std::uint32_t>& new_symbol = new_classes[byte];
@@ -67,7 +67,6 @@ class PairSearch {
     for (const auto& [old_symbol, new_symbol, byte] : symbols_) {
       const StatePair targets{old_.get_target(old_state, old_symbol), new_.get_target(new_state, new_symbol)};
       if (!successors_.empty() && successors_.back().states == targets) continue;
-      known_pairs_.prefetch(targets);
       successors_.push_back({targets, index, byte});
     }
     for (const Node& node : successors_) add_pair(node);
@@ -125,13 +124,13 @@ class PairSearch {
   std::vector<JointSymbol> symbols_;
   std::uint64_t memory_limit_bytes_;
   std::deque<Node> nodes_;
-  absl::flat_hash_set<StatePair> known_pairs_;
+  boost::unordered_flat_set<StatePair> known_pairs_;
   std::vector<Node> successors_;
 };
 
 /// Returns each rule that differs in any pair, with the first such pair.
-absl::flat_hash_map<RuleId, std::size_t> find_first_differences(PairSearch& search) {
-  absl::flat_hash_map<RuleId, std::size_t> first_indexes;
+boost::unordered_flat_map<RuleId, std::size_t> find_first_differences(PairSearch& search) {
+  boost::unordered_flat_map<RuleId, std::size_t> first_indexes;
   std::vector<RuleId> differing_rules;
   search.restart_search();
   for (std::size_t index = 0; index < search.get_pair_count(); ++index) {

@@ -1,1 +1,1 @@
-dfamin_add_id_module(LIBRARIES dfamin_checkpoint dfamin_shard absl::flat_hash_map COMPILED_ONCE hash_coefficients.cpp)
+dfamin_add_id_module(LIBRARIES dfamin_checkpoint dfamin_shard COMPILED_ONCE hash_coefficients.cpp)

@@ -57,9 +57,8 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
   const auto get_chunk_start = [&](const auto& piece) {
     return to_id(piece.first_state >> shard.chunk_bits << shard.chunk_bits);
   };
-  absl::erase_if(pieces_, [&](const auto& entry) {
-    return shard.placement.locate_state(entry.first).rank != shard.rank;
-  });
+  erase_if(pieces_,
+           [&](const auto& entry) { return shard.placement.locate_state(entry.first).rank != shard.rank; });
   std::vector<PieceLocation> missing = locate_owned_pieces(shard, dataset);
   std::erase_if(missing,
                 [&](const PieceLocation& piece) { return pieces_.contains(get_chunk_start(piece)); });

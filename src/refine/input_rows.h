@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "rows/row_codec.h"
@@ -93,7 +92,8 @@ class InputRows {
 
   std::uint32_t symbol_count_ = 0;
   std::uint64_t patches_per_chunk_ = 1;
-  absl::flat_hash_map<StateId, std::vector<LoadedPiece>> pieces_;  ///< By the first state of their chunk.
+  boost::unordered_flat_map<StateId, std::vector<LoadedPiece>>
+      pieces_;  ///< By the first state of their chunk.
   PackedRows packed_piece_;
   DenseRows dense_chunk_;
 };

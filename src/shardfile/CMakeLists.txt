@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_automaton absl::flat_hash_map absl::flat_hash_set absl::function_ref)
+dfamin_add_module(dfamin_automaton absl::function_ref absl::hash)

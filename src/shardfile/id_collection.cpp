@@ -1,9 +1,8 @@
 #include "shardfile/id_collection.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <array>
 #include <atomic>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <mutex>
 
 #include "base/sort.h"
@@ -23,17 +22,12 @@ class SharedIdSet {
   /// Requires that all `ids` are in `partition_index`. Returns false, and adds none, if `may_block` is false
   /// and another thread has the lock.
   bool insert_ids(std::size_t partition_index, std::span<const UserId> ids, bool may_block) {
-    constexpr std::size_t kPrefetchDistance = 16;
     Partition& partition = partitions_[partition_index];
     std::unique_lock lock(partition.mutex, std::try_to_lock);
     if (!lock && !may_block) return false;
     if (!lock) lock.lock();
     const std::size_t previous_size = partition.ids.size();
-    for (const UserId id : ids.first(std::min(kPrefetchDistance, ids.size()))) partition.ids.prefetch(id);
-    for (std::size_t index = 0; index < ids.size(); ++index) {
-      if (index + kPrefetchDistance < ids.size()) partition.ids.prefetch(ids[index + kPrefetchDistance]);
-      partition.ids.insert(ids[index]);
-    }
+    partition.ids.insert(ids.begin(), ids.end());
     if (partition.ids.size() != previous_size) size_ += partition.ids.size() - previous_size;
     return true;
   }
@@ -53,7 +47,7 @@ class SharedIdSet {
  private:
   struct alignas(64) Partition {
     std::mutex mutex;
-    absl::flat_hash_set<UserId> ids;
+    boost::unordered_flat_set<UserId> ids;
   };
 
   std::array<Partition, kPartitionCount> partitions_;

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 #include <absl/types/span.h>
+
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "automaton/label_table.h"
 
@@ -44,8 +45,8 @@ class RuleSetIndex {
   };
 
   LabelTable sets_;
-  absl::flat_hash_set<Label, SetOperations, SetOperations> numbers_{0, SetOperations{&sets_},
-                                                                    SetOperations{&sets_}};
+  boost::unordered_flat_set<Label, SetOperations, SetOperations> numbers_{0, SetOperations{&sets_},
+                                                                          SetOperations{&sets_}};
 };
 
 }  // namespace dfamin

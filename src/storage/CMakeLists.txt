@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_net absl::flat_hash_map absl::flat_hash_set PkgConfig::isal PkgConfig::xxhash)
+dfamin_add_module(dfamin_net PkgConfig::isal PkgConfig::xxhash)

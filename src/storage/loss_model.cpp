@@ -11,7 +11,7 @@ FailureDomains make_failure_domains(const std::string& zone, const std::string& 
 }
 
 std::vector<NodeId> list_nodes_by_position(const Topology& topology) {
-  absl::flat_hash_map<std::uint32_t, NodeId> first_node_by_host;
+  boost::unordered_flat_map<std::uint32_t, NodeId> first_node_by_host;
   std::vector<std::pair<NodeId, NodeId>> keys;
   for (const auto& [node, domains] : topology)
     keys.emplace_back(first_node_by_host.try_emplace(domains.host, node).first->second, node);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "storage/stripe.h"
 
@@ -46,7 +46,7 @@ class LossModel {
   StripeLayout layout_;
   Topology members_;
   std::vector<NodeId> nodes_by_position_;
-  absl::flat_hash_map<NodeId, std::size_t> positions_;
+  boost::unordered_flat_map<NodeId, std::size_t> positions_;
   std::map<std::uint32_t, std::vector<NodeId>> nodes_by_zone_;
 };
 

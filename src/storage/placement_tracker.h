@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -15,9 +14,9 @@ namespace dfamin::storage {
 /// What a node knows of the cluster at one time.
 struct PlacementView {
   std::shared_ptr<const PlacementLog> placement = std::make_shared<PlacementLog>();
-  absl::flat_hash_set<NodeId> healthy_nodes;
+  boost::unordered_flat_set<NodeId> healthy_nodes;
   std::vector<NodeId> removed_nodes;
-  absl::flat_hash_set<NodeId> drained_nodes;          ///< They are removed, and never count as healthy.
+  boost::unordered_flat_set<NodeId> drained_nodes;    ///< They are removed, and never count as healthy.
   std::size_t cluster_size = 0;                       ///< See StorageMember::is_member.
   std::uint64_t recovery_count = 0;                   ///< How often a node has become healthy again.
   std::map<NodeId, std::uint64_t> latest_recoveries;  ///< The `recovery_count` after each node's latest one.

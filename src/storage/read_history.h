@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <mutex>
 
@@ -56,7 +55,7 @@ class ReadHistory {
 
   mutable std::mutex mutex_;  ///< Guards the members below.
   Clock::duration mean_latency_{};
-  absl::flat_hash_map<NodeId, Holder> holders_;
+  boost::unordered_flat_map<NodeId, Holder> holders_;
 };
 
 }  // namespace dfamin::storage

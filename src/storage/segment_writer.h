@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <future>
 #include <list>
@@ -98,7 +97,7 @@ class SegmentWriter {
   std::array<std::uint64_t, 3> next_segment_ids_;
   std::uint64_t active_bytes_ = 0;
   std::vector<std::shared_ptr<Write>> active_writes_;
-  absl::flat_hash_map<NodeId, Holder> holders_;
+  boost::unordered_flat_map<NodeId, Holder> holders_;
   std::uint64_t backlog_bytes_ = 0;  ///< Of all holders.
   std::map<NodeId, std::uint64_t> lagging_nodes_;
   /// The placement versions and stripe indexes of acknowledged writes.

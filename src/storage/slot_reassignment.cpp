@@ -176,7 +176,7 @@ class SubstituteSelector {
   const Roster& roster_;
   const std::uint32_t version_;
   const StripeLayout layout_;
-  absl::flat_hash_map<NodeId, unsigned> slot_counts_;  ///< Valid for the nodes that run.
+  boost::unordered_flat_map<NodeId, unsigned> slot_counts_;  ///< Valid for the nodes that run.
 };
 
 }  // namespace

@@ -1,8 +1,7 @@
 #include "storage/stripe.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <numeric>
 #include <optional>
@@ -23,7 +22,7 @@ constexpr unsigned kExtraParityCount = 2;
 /// From kByMargin on, a segment's data fragments are at most this share of its stripe, rounded up.
 constexpr unsigned kMaxDataPercent = 45;
 
-using Counts = absl::flat_hash_map<std::uint32_t, unsigned>;
+using Counts = boost::unordered_flat_map<std::uint32_t, unsigned>;
 
 unsigned get_count(const Counts& counts, std::uint32_t key) {
   const auto entry = counts.find(key);

@@ -1,6 +1,6 @@
 #include "refine/closure/parent_sources.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/sort.h"
 #include "refine/bitmap.h"
@@ -60,7 +60,7 @@ class ParentTable {
   static constexpr unsigned kFilterBits = 22;
 
   Bitmap filter_{std::size_t{1} << kFilterBits};
-  absl::flat_hash_map<StateId, Location> locations_;
+  boost::unordered_flat_map<StateId, Location> locations_;
 };
 
 }  // namespace

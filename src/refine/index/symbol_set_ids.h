@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/hash.h"
 #include "rows/packed_rows.h"
@@ -48,7 +48,7 @@ class SymbolSetIds {
 
   Buffer<SymbolSet> sets_;
   std::uint32_t max_id_;
-  absl::flat_hash_map<std::pair<SymbolMask, std::uint16_t>, std::uint32_t> ids_;
+  boost::unordered_flat_map<std::pair<SymbolMask, std::uint16_t>, std::uint32_t> ids_;
   std::array<CacheSlot, 1U << kCacheBits> cache_{};
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "refine/reachability/state_groups.h"
@@ -59,7 +58,7 @@ class StateGroupShortcut final : public Shortcut {
   StateCount unvisited_count_ = kNoState;  ///< At that time.
   /// A record is a state, the number of its targets, and those targets.
   std::vector<Buffer<StateId>> record_buffers_;
-  absl::flat_hash_set<StateId*, RecordKey, RecordKey> records_;
+  boost::unordered_flat_set<StateId*, RecordKey, RecordKey> records_;
   std::deque<QueueEntry> queue_;
   OfferCache cache_;  ///< Spares most lookups in `records_`.
 };

@@ -7,7 +7,7 @@
 // finished. That allows any record to be dropped if its message is full.
 #include "refine/reachability/tree_search.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/pair_codec.h"
 #include "refine/paths/root_link.h"
@@ -275,7 +275,7 @@ class TreeSearch {
         roots.push_back(position.root);
     }
     const Buffer<SearchDepth> results = look_up_states<SearchDepth>(shard_, depths_, roots);
-    absl::flat_hash_map<StateId, SearchDepth> root_depths;
+    boost::unordered_flat_map<StateId, SearchDepth> root_depths;
     for (std::size_t offset = 0; offset < roots.size(); ++offset) {
       if (results[offset] != kUnvisitedDepth) root_depths.emplace(roots[offset], results[offset]);
     }

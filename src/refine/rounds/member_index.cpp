@@ -1,6 +1,6 @@
 #include "refine/rounds/member_index.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -42,7 +42,7 @@ Buffer<TouchedState> BlockMemberIndex::scan_remainders(std::span<const BlockMemb
                                                        std::span<const BlockId> blocks) const {
   const unsigned filter_bits = std::min<unsigned>(get_bit_width(blocks.size()) + 4, 32);
   Bitmap filter(std::size_t{1} << filter_bits);
-  absl::flat_hash_map<StateId, std::uint32_t> block_indexes(blocks.size());
+  boost::unordered_flat_map<StateId, std::uint32_t> block_indexes(blocks.size());
   for (std::uint32_t index = 0; index < blocks.size(); ++index) {
     filter.set_bit(hash_to_slot(blocks[index], filter_bits));
     block_indexes.emplace(blocks[index], index);

@@ -3,8 +3,7 @@
 // more if rank 0 lacks the size of a touched block, and one more if a remainder is renumbered.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
 #include "refine/rounds/rank_partition.h"
@@ -39,7 +38,7 @@ class TreeRound {
   const Shard& shard_;
   RankPartition& partition_;
   KeyGrouper& grouper_;
-  absl::flat_hash_map<StateId, StateId> cached_sizes_;  ///< On rank 0, by block.
+  boost::unordered_flat_map<StateId, StateId> cached_sizes_;  ///< On rank 0, by block.
   /// The cache is stale if a round of another form has since added blocks.
   BlockId cached_next_block_ = kRootBlock;
 };

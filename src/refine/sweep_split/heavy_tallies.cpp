@@ -45,7 +45,7 @@ void HeavyTallies::set_decisions(const BlockLayout& layout, const Outbox<HeavyDe
 }
 
 HeavyOutcome decide_heavy_blocks(const Outbox<HeavyTally>& tallies, BlockTable& block_table) {
-  absl::flat_hash_map<StateId, HeavyTally> totals;
+  boost::unordered_flat_map<StateId, HeavyTally> totals;
   for (const Buffer<HeavyTally>& message : tallies) {
     for (const HeavyTally& tally : message) add_tally(totals.try_emplace(tally.block).first->second, tally);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "refine/split/block_table.h"
 #include "refine/sweep_split/sweep_key.h"
@@ -56,7 +56,7 @@ class HeavyTallies {
     HeavyDecision decision;
   };
 
-  absl::flat_hash_map<StateId, std::uint32_t> indexes_;  ///< By block, into `entries_`.
+  boost::unordered_flat_map<StateId, std::uint32_t> indexes_;  ///< By block, into `entries_`.
   Buffer<Entry> entries_;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "rows/row_set.h"
 #include "shardfile/stored_mapping.h"
@@ -66,11 +66,11 @@ class RowRecordHasher {
   std::vector<BatchPiece> pieces_;
   std::uint64_t piece_bytes_ = 0;
   Buffer<StateId> targets_{to_id(mapping_.id_count)};  ///< The first is the dead state, whose hash is 0.
-  absl::flat_hash_map<StateId, std::uint32_t> target_slots_;
+  boost::unordered_flat_map<StateId, std::uint32_t> target_slots_;
   Buffer<RecordHash> target_hashes_;
   Buffer<SortedTable::Request> row_requests_;
   Buffer<SortedTable::Request> label_requests_;
-  absl::flat_hash_map<Label, std::uint32_t> label_slots_;
+  boost::unordered_flat_map<Label, std::uint32_t> label_slots_;
   Buffer<SortedTable::Request> empty_rows_;  ///< Of the previous batch.
 
   // Of the piece that is hashed.
