@@ -21,7 +21,7 @@ std::vector<std::string> make_command(const std::string& version_line) {
 }
 
 TEST(EtcdCommandTest, ChoosesFlagsByTheVersion) {
-  for (const std::string version : {"3.4.17", "3.4.23", "3.5.3", "3.5.30"}) {
+  for (const std::string version : {"3.4.21", "3.4.23", "3.5.6", "3.5.30"}) {
     EXPECT_THAT(make_command("etcd Version: " + version),
                 Contains("--experimental-peer-skip-client-san-verification"));
   }
@@ -34,8 +34,8 @@ TEST(EtcdCommandTest, ChoosesFlagsByTheVersion) {
 
 TEST(EtcdCommandTest, RejectsUnusableProgramsWithTheirOutput) {
   for (const char* line :
-       {"etcd Version: 3.4.16", "etcd Version: 3.3.15", "etcd Version: 2.3.8", "etcd Version: 3.5.0",
-        "etcd Version: 3.5.0-beta.4", "etcd Version: 3.5.2", "etcd Version: 4.5.0", "usage", ""})
+       {"etcd Version: 3.4.20", "etcd Version: 3.3.15", "etcd Version: 2.3.8", "etcd Version: 3.5.0",
+        "etcd Version: 3.5.0-beta.4", "etcd Version: 3.5.5", "etcd Version: 4.5.0", "usage", ""})
     EXPECT_THAT([&] { make_command(line); }, testing::ThrowsMessage<InvalidInputError>(HasSubstr(line)));
 }
 

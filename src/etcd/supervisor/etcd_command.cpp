@@ -12,10 +12,10 @@ namespace {
 
 /// etcd 3.3 has no learners, without which a voter cannot be replaced safely.
 constexpr unsigned kMinMinorVersion = 4;
-/// Before it, the JSON gateway limits a reply to 4 MiB.
-constexpr unsigned kMinPatchVersion = 17;
-/// A crash of an earlier 3.5 can leave a member without committed writes (etcd issue 13766).
-constexpr unsigned kMinPatchVersionOf35 = 3;
+/// Before it, a single member, as after each rebuild, can lose acknowledged writes (etcd issue 14370).
+constexpr unsigned kMinPatchVersion = 21;
+/// In an earlier 3.5, a crash during defragmentation makes revisions inconsistent (etcd pull request 14730).
+constexpr unsigned kMinPatchVersionOf35 = 6;
 
 /// A member's name is its peer URL without the characters that etcd's --initial-cluster syntax reserves.
 std::string get_member_name(std::string peer_url) {

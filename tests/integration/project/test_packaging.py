@@ -13,7 +13,8 @@ def check_installation(prefix):
     expected = run_program(binary, "generate", "ids", "--states", "1000", "-o", "a.dfa", "--json", cwd=prefix)
     result = run_program(binary, "minimize", "a.dfa", "-o", "b.dfa", "--json", cwd=prefix)
     assert json.loads(result)["minimal_state_count"] == json.loads(expected)["minimal_state_count"]
-    assert "User=dfamin" in (prefix / "lib/systemd/system/dfamin.service").read_text()
+    unit_lines = (prefix / "lib/systemd/system/dfamin.service").read_text().splitlines()
+    assert {"User=dfamin", "OOMPolicy=continue"} <= set(unit_lines)
     assert "--job" in run_program(prefix / "share/doc/dfamin/bench/summarize_trace.py", "--help")
     check_library(prefix, json.loads(result))
 
