@@ -207,11 +207,6 @@ void add_node(const ClusterArguments& arguments) {
   if (is_local && settings.memory_limit_bytes == 0) settings.memory_limit_bytes = newest.memory_limit_bytes;
   const NodeId node_id = ClusterAdmin(directory).add_node(host, settings);
   lock.reset();
-  if (!await_stored_addition(directory, node_id))
-    fmt::print(stderr,
-               "Most members have yet to store the addition. If etcd is lost first, job commands fail until "
-               "node {} runs.\n",
-               node_id);
   const std::string node_directory = directory.get_node_directory(node_id);
   if (is_local) {
     start_nodes(directory, {{node_id, load_node_config(directory.get_node_config_file(node_id))}}, arguments);
@@ -331,8 +326,9 @@ void add_cluster_commands(CLI::App& app) {
       ->capture_default_str();
   recover->add_flag("--no-disk-rollback", arguments->no_disk_rollback,
                     "State that no disk was rolled back to a snapshot");
-  CLI::Option* accept_loss = recover->add_flag("--accept-data-loss", arguments->accepts_data_loss,
-                                               "Continue although silent nodes may have later records");
+  CLI::Option* accept_loss =
+      recover->add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                        "Continue although silent or emptied nodes may have had later records");
   recover
       ->add_option("--config", arguments->node_config_file,
                    "node.toml of a stopped node, which then rebuilds etcd at its next start")

@@ -22,6 +22,7 @@ class MarkedRecordLog : public RecordLog {
   StoreContent load_content() override;
   void save_content(const StoreContent& content, const RecordChanges& changes) override;
   void rewrite_content(const StoreContent& content) override;
+  bool is_damaged() override { return log_.is_damaged(); }
 
  private:
   struct Marker {

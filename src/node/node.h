@@ -50,6 +50,8 @@ class Node {
   RecordFile record_file_{config_.data_directory / "records"};
   MarkedRecordLog record_log_{config_, record_file_};
   RecordStore record_store_{record_log_, absl::BitGen()() | 1};
+  PeriodicTask record_scrub_{"scrubbing the records", RecordFile::kScrubInterval,
+                             [this] { record_file_.scrub_file(); }};
   Membership membership_;
   RebuildService rebuild_service_{config_, transport_, membership_, record_store_};
   MemberService member_service_{transport_, membership_, record_store_};
@@ -66,7 +68,7 @@ class Node {
   StatusPoller status_poller_;
   Scheduler scheduler_;
   DataAuditor data_auditor_{context_, status_poller_};
-  NodeDrainer node_drainer_{context_, status_poller_};
+  NodeDrainer node_drainer_{context_, status_poller_, publications_};
   SegmentCollector segment_collector_{context_, publications_};
   DiskMonitor disk_monitor_{context_, status_poller_};
   std::uint64_t collected_end_count_ = 0;  ///< Only `garbage_collection_` uses it.

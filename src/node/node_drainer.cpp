@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/records.h"
+#include "cluster/membership/stored_cluster_keys.h"
 #include "etcd/client/etcd_admin.h"
 #include "job/records/job_table.h"
 #include "node/audit_record.h"
@@ -37,6 +38,24 @@ std::set<NodeId> list_unrecorded_voters(const NodeContext& node, const ClusterVi
   return node_ids;
 }
 
+/// Also true during the change that removes the node, and before the first list.
+bool is_in_member_list(EtcdClient& etcd, NodeId node_id) {
+  const std::optional<KeyValue> entry = etcd.get_key(kMemberListKey);
+  if (!entry) return true;
+  const MemberList list = decode_member_list(entry->value);
+  return list.members.contains(node_id) || list.previous_members.contains(node_id);
+}
+
+std::string describe_remaining_membership(const ClusterView& view) {
+  std::set<NodeId> down_nodes;
+  for (const auto& [node_id, node] : view.nodes) {
+    if (node.is_member() && !node.alive) down_nodes.insert(node_id);
+  }
+  return "it is still a member" +
+         (down_nodes.empty() ? ""
+                             : ", and the majority may need it without " + describe_nodes(view, down_nodes));
+}
+
 /// The jobs that have one kind of obstacle, and the nodes that they wait for.
 struct BlockedJobs {
   void add_job(const Job& job, const SegmentSurvey& survey) {
@@ -50,9 +69,10 @@ struct BlockedJobs {
 
 }  // namespace
 
-NodeDrainer::NodeDrainer(const NodeContext& node, StatusPoller& poller)
+NodeDrainer::NodeDrainer(const NodeContext& node, StatusPoller& poller, PublicationClient& publications)
     : node_(node),
       poller_(poller),
+      publications_(publications),
       task_("draining removed nodes", kCheckInterval, [this] { drain_nodes(); }) {}
 
 NodeDrainer::~NodeDrainer() { stop_source_.request_stop(); }
@@ -64,10 +84,12 @@ void NodeDrainer::drain_nodes() {
   for (const auto& [node_id, node] : view->nodes) {
     if (!node.removed || node.drained) continue;
     // Up to release 0.3.0, only the key under kDrainedPrefix was written.
-    if ((node.data_loss_accepted && !node.alive) ||
-        node_.etcd.get_key(make_node_key(kDrainedPrefix, node_id)))
-      return mark_drained(*view, node_id);
-    draining_nodes.push_back(node_id);
+    if (node_.etcd.get_key(make_node_key(kDrainedPrefix, node_id))) return mark_drained(*view, node_id);
+    if (node.data_loss_accepted && !node.alive) {
+      if (finish_drain(*view, node_id, {})) return;
+    } else {
+      draining_nodes.push_back(node_id);
+    }
   }
   const Clock::time_point start_time = Clock::now();
   if (draining_nodes.empty() || start_time < next_survey_time_) return;
@@ -84,12 +106,20 @@ void NodeDrainer::drain_nodes() {
     if (!view->nodes.at(node_id).data_loss_accepted)
       clauses.insert(clauses.end(), obstacles.data_loss.begin(), obstacles.data_loss.end());
     if (joining_nodes.contains(node_id)) clauses.emplace_back("its etcd member has yet to leave");
-    if (clauses.empty()) {
-      mark_drained(*view, node_id);
-    } else {
-      publish_obstacle(*view, node_id, fmt::format("{}", fmt::join(clauses, "; ")));
-    }
+    finish_drain(*view, node_id, std::move(clauses));
   }
+}
+
+bool NodeDrainer::finish_drain(const ClusterView& view, NodeId node_id,
+                               std::vector<std::string> clauses) const {
+  if (is_in_member_list(node_.etcd, node_id)) clauses.push_back(describe_remaining_membership(view));
+  if (!clauses.empty()) {
+    publish_obstacle(view, node_id, fmt::format("{}", fmt::join(clauses, "; ")));
+    return false;
+  }
+  publications_.await_publication({});  // Until then, the stores may still have the earlier list.
+  mark_drained(view, node_id);
+  return true;
 }
 
 void NodeDrainer::add_repair_obstacle(const ClusterView& view, const std::vector<NodeId>& draining_nodes,

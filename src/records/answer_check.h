@@ -22,6 +22,7 @@ struct PublicationResult {
   /// The `latest_change_revision` of the latest publication that had completed when the demand arrived, if
   /// that is known, or else of this one. No client can have learned of a later change before the demand.
   Revision required_change_revision = 0;
+  Generation generation;  ///< Of the etcd that was read. It says nothing about the writes to another one.
 };
 
 /// What an answer says about the job of its request.

@@ -46,13 +46,8 @@ MemberList choose_member_list(const Reports& reports) {
   return chosen->members;
 }
 
-/// As many as the stored data tolerates. With a minority at every size, a power failure of 400 machines would
-/// wait for 399 of them.
 std::size_t count_possible_rollbacks(std::size_t member_count, const RebuildOptions& options) {
-  constexpr std::size_t kAnyMinorityLimit = 31;
-  const std::size_t minority_size = (std::max<std::size_t>(member_count, 1) - 1) / 2;
-  return std::min(options.max_rollback_count,
-                  member_count <= kAnyMinorityLimit ? minority_size : (member_count + 2) / 3);
+  return std::min(options.max_rollback_count, (std::max<std::size_t>(member_count, 1) - 1) / 2);
 }
 
 /// The members that may lack a record which they have acknowledged.
@@ -64,6 +59,7 @@ struct DoubtfulNodes {
         silent_nodes.push_back(node);
       } else if (const DiskState disk = report->second.state.get_disk_state(); disk != DiskState::kIntact) {
         (disk == DiskState::kRebooted ? rebooted_nodes : replaced_nodes).push_back(node);
+        if (disk == DiskState::kEmpty) empty_nodes.push_back(node);
       }
     }
     rollback_count = std::min(rebooted_nodes.size(), max_rollback_count);
@@ -86,6 +82,7 @@ struct DoubtfulNodes {
 
   std::vector<NodeId> silent_nodes;
   std::vector<NodeId> replaced_nodes;
+  std::vector<NodeId> empty_nodes;  ///< Those of `replaced_nodes` that have no complete records.
   std::vector<NodeId> rebooted_nodes;
   std::size_t rollback_count = 0;
 };
@@ -94,6 +91,14 @@ std::optional<std::string> find_list_risk(const std::set<NodeId>& members, const
                                           const RebuildOptions& options) {
   const DoubtfulNodes doubtful(members, reports, count_possible_rollbacks(members.size(), options));
   const std::size_t majority = members.size() / 2 + 1;
+  // Restored nodes do not count here, because the restore of a whole cluster must resume.
+  if (doubtful.empty_nodes.size() >= majority) {
+    return fmt::format(
+        "the nodes [{}] have no records, and the others may lack the latest jobs: mount their disks, run "
+        "`dfamin cluster resume` if the voters have their etcd data, or run `dfamin cluster recover "
+        "--accept-data-loss`",
+        fmt::join(doubtful.empty_nodes, ", "));
+  }
   if (doubtful.silent_nodes.empty() ||
       (members.size() - doubtful.silent_nodes.size() >= majority && doubtful.get_count() < majority))
     return std::nullopt;
@@ -148,16 +153,12 @@ std::optional<std::string> find_migration_risk(const MemberList& members, const 
 }
 
 std::optional<std::string> find_operator_decision(const MemberList& members, const Reports& reports) {
-  std::set<NodeId> empty_nodes;
   for (const auto& [node, report] : reports) {
     if (compare_member_lists(report.members, members) == ListRelation::kDiverged)
       return fmt::format("node {} is of a fork that has changed its members: run `dfamin cluster recover`",
                          node);
-    if (!report.state.is_complete) empty_nodes.insert(node);
   }
-  if (!members.has_majority(empty_nodes)) return std::nullopt;
-  return fmt::format("the nodes [{}] have no records: mount their disks, or run `dfamin cluster recover`",
-                     fmt::join(empty_nodes, ", "));
+  return std::nullopt;
 }
 
 /// Of the jobs that share a name, the one that has come furthest keeps it.
@@ -304,7 +305,8 @@ bool Rebuild::check_loss_risk(const Reports& reports) const {
   if (!risk) risk = find_migration_risk(members_, reports);
   if (!risk) risk = find_fork_risk(nodes_, reports);
   if (!risk && options_.is_automatic) risk = find_operator_decision(members_, reports);
-  if (risk && !options_.accepts_data_loss) throw RebuildRefusedError(*risk);
+  const bool awaits_node = options_.awaits_silent_nodes && reports.size() < nodes_.size();
+  if (risk && (!options_.accepts_data_loss || awaits_node)) throw RebuildRefusedError(*risk);
   return risk.has_value();
 }
 

@@ -23,11 +23,12 @@ class RebuildRefusedError : public UnavailableError {
 struct RebuildOptions {
   std::int64_t min_counter = 0;  ///< The new generation has a higher one.
   std::uint64_t nonce = 0;       ///< Random, and not 0.
-  /// How many members may have been rolled back, and look merely rebooted. At most a minority
-  /// count, and above 31 members a third.
+  /// How many members may have been rolled back, and look merely rebooted. At most a minority count.
   std::size_t max_rollback_count = std::numeric_limits<std::size_t>::max();
   bool accepts_data_loss = false;
-  /// No operator has asked for it, so it overrules no change of the members, and gives up no disks.
+  /// More nodes may start, so a loss is accepted only if none is silent.
+  bool awaits_silent_nodes = false;
+  /// No operator has asked for it, so it overrules no change of the members.
   bool is_automatic = false;
 };
 

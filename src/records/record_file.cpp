@@ -4,6 +4,8 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <functional>
+
 #include "base/format_version.h"
 #include "records/record_encoding.h"
 
@@ -81,45 +83,116 @@ void apply_frame(ByteSpan payload, StoreContent& content) {
   for (const RecordChange& change : changes) content.records.apply_change(change);
 }
 
-}  // namespace
+/// The valid frames at the start of a file.
+struct FrameScan {
+  std::uint64_t size = 0;
+  std::uint64_t checksum = 0;              ///< Of the last one.
+  std::uint64_t synced_size = UINT64_MAX;  ///< That of the FileHeader.
+  std::string error;                       ///< Why no further frame is valid.
 
-StoreContent RecordFile::load_content() {
-  StoreContent content;
-  if (!std::filesystem::exists(path_)) return content;
-  File file(path_, O_RDWR);
-  std::uint64_t synced_size = UINT64_MAX;
+  bool is_complete() const { return size >= synced_size; }
+};
+
+/// Passes each payload to `visit`. Throws UnsupportedVersionError.
+FrameScan scan_frames(const File& file, const std::function<void(ByteSpan)>& visit) {
+  FrameScan scan;
+  evict_pages(file);
   try {
     const auto header = read_header<FileHeader>(file, 0);
     if (header.magic != kMagic || header.checksum != header.compute_checksum())
       throw CorruptDataError("the header has a wrong checksum");
     kFormat.require_readable(header.version);
-    synced_size = header.synced_size;
-    for (size_ = sizeof header; size_ < std::max(synced_size, file.get_size());) {
-      const auto frame = read_header<FrameHeader>(file, size_);
-      const Bytes payload = read_exactly(file, size_ + sizeof frame, frame.payload_size);
-      if (compute_frame_checksum(payload, checksum_) != frame.checksum)
+    scan.synced_size = header.synced_size;
+    for (scan.size = sizeof header; scan.size < std::max(scan.synced_size, file.get_size());) {
+      const auto frame = read_header<FrameHeader>(file, scan.size);
+      const Bytes payload = read_exactly(file, scan.size + sizeof frame, frame.payload_size);
+      if (compute_frame_checksum(payload, scan.checksum) != frame.checksum)
         throw CorruptDataError("a frame has a wrong checksum");
-      apply_frame(payload, content);
-      checksum_ = frame.checksum;
-      size_ += sizeof frame + payload.size();
+      visit(payload);
+      scan.checksum = frame.checksum;
+      scan.size += sizeof frame + payload.size();
     }
-    // The previous process may have ended between a write and its sync.
-    file.sync_to_disk();
   } catch (const UnsupportedVersionError&) {
     throw;
   } catch (const std::runtime_error& error) {
-    if (size_ < synced_size) {
-      spdlog::error("event=records_damaged path={} offset={}: {}; the other members restore the records",
-                    path_.string(), size_, error.what());
-      content.state.is_complete = false;
-      return content;
-    }
-    file.sync_to_disk();
+    scan.error = error.what();
   }
-  file_.emplace(std::move(file));
+  return scan;
+}
+
+/// Throws std::runtime_error if a synced frame is invalid.
+FrameScan verify_frames(const File& file) {
+  file.sync_to_disk();  // A dirty page cannot be evicted.
+  FrameScan scan = scan_frames(file, [](ByteSpan) {});
+  if (!scan.is_complete()) throw CorruptDataError(scan.error);
+  return scan;
+}
+
+}  // namespace
+
+StoreContent RecordFile::load_content() {
+  StoreContent content;
+  if (!std::filesystem::exists(path_)) return content;
+  const FrameScan scan =
+      scan_frames(File(path_, O_RDONLY), [&](ByteSpan payload) { apply_frame(payload, content); });
+  if (!scan.is_complete()) {
+    spdlog::error("event=records_damaged path={} offset={}: {}; the other members restore the records",
+                  path_.string(), scan.size, scan.error);
+    content.state.is_complete = false;
+    return content;
+  }
+  size_ = scan.size;
+  checksum_ = scan.checksum;
   // The size after the last rewrite is unknown, and restarts must not postpone the next one for ever.
   rewrite_size_ = kMinGrowthBytes;
+  try {
+    sync_loaded_file(scan.synced_size);
+  } catch (const std::runtime_error& error) {
+    abandon_file(error.what());
+  }
   return content;
+}
+
+/// The previous process may have ended before a sync, or after a failed one. The frames from `synced_size` on
+/// are written again in place, which also works on a full disk.
+void RecordFile::sync_loaded_file(std::uint64_t synced_size) {
+  file_.emplace(path_, O_RDWR);
+  file_->write_at(synced_size, read_exactly(*file_, synced_size, size_ - synced_size));
+  file_->sync_to_disk();
+  sync_directory(path_.parent_path());
+  if (synced_size < size_) file_->write_at(0, encode_header(size_));
+  stamp_ = read_descriptor_stamp(*file_);
+}
+
+bool RecordFile::is_damaged() {
+  try {
+    if (file_ && (has_scrub_failed_.exchange(false) || read_file_stamp(path_) != stamp_)) verify_file();
+  } catch (const std::runtime_error& error) {
+    abandon_file(error.what());
+  }
+  return is_damaged_;
+}
+
+void RecordFile::scrub_file() try {
+  verify_frames(File(path_, O_RDONLY));
+} catch (const std::runtime_error&) {
+  // A concurrent write of the header also gets here, so is_damaged decides.
+  has_scrub_failed_ = true;
+}
+
+/// Throws std::runtime_error unless `path_` has all saved frames.
+void RecordFile::verify_file() {
+  const FileStamp stamp = read_file_stamp(path_);
+  if (!stamp.is_same_file(stamp_)) throw CorruptDataError("another file has replaced it");
+  const FrameScan scan = verify_frames(*file_);
+  if (scan.size != size_ || scan.checksum != checksum_) throw CorruptDataError("it has other frames");
+  stamp_ = stamp;
+}
+
+void RecordFile::abandon_file(std::string_view cause) {
+  spdlog::error("event=records_damaged path={}: {}; this node writes it again", path_.string(), cause);
+  file_.reset();
+  is_damaged_ = true;
 }
 
 void RecordFile::save_content(const StoreContent& content, const RecordChanges& changes) {
@@ -134,16 +207,28 @@ void RecordFile::save_content(const StoreContent& content, const RecordChanges& 
   }
   std::uint64_t checksum = checksum_;
   const Bytes frame = encode_frame(content.state, changes, checksum);
-  file_->write_at(size_, frame);
-  file_->sync_to_disk();
-  file_->write_at(0, encode_header(size_ + frame.size()));
+  try {
+    file_->write_at(size_, frame);
+  } catch (const std::system_error&) {
+    stamp_ =
+        read_descriptor_stamp(*file_);  // Each attempt on a full disk would otherwise cost a verification.
+    throw;
+  }
+  try {
+    file_->sync_to_disk();
+    file_->write_at(0, encode_header(size_ + frame.size()));
+  } catch (const std::system_error& error) {
+    abandon_file(error.what());
+    throw;
+  }
   size_ += frame.size();
   checksum_ = checksum;
   reserve_space();
+  stamp_ = read_descriptor_stamp(*file_);
 }
 
 void RecordFile::rewrite_content(const StoreContent& content) {
-  if (std::filesystem::create_directories(path_.parent_path())) sync_directory(path_.parent_path() / "..");
+  if (std::filesystem::create_directory(path_.parent_path())) sync_directory(path_.parent_path() / "..");
   AtomicFile output(path_, kPrivateFileMode);
   std::uint64_t size = sizeof(FileHeader);
   std::uint64_t checksum = 0;
@@ -165,6 +250,8 @@ void RecordFile::rewrite_content(const StoreContent& content) {
   rewrite_size_ = 2 * size + kMinGrowthBytes;
   reserved_size_ = 0;
   reserve_space();
+  stamp_ = read_descriptor_stamp(*file_);
+  is_damaged_ = false;
 }
 
 /// A full disk is freed by deleting jobs, which needs room for their tombstones.

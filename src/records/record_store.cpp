@@ -52,8 +52,7 @@ PublishReply RecordStore::handle_publication(const PublishRequest& request) {
   }
   reply.promise = content_.state.promise;
   reply.digest = records.get_digest();
-  is_admitted_ = content_.state.is_admitted();
-  if (!is_admitted_) reply.unadmitted_incarnation = incarnation_;
+  if (!content_.state.is_admitted()) reply.unadmitted_incarnation = incarnation_;
   if (reply.digest != request.digest) {
     reply.inventory = {records.get_members(), records.get_latest_revision(), records.get_placement_digest(),
                        records.get_cluster_digest(), records.get_job_digests()};
@@ -175,17 +174,21 @@ PublishStatus RecordStore::merge_comparison(const RecordComparison& comparison, 
 }
 
 void RecordStore::save_changes() {
+  const bool is_log_damaged = log_.is_damaged();
+  needs_rewrite_ |= is_log_damaged;
   if (unsaved_changes_.empty() && !needs_rewrite_ && saved_state_ == content_.state) return;
   try {
     needs_rewrite_ ? log_.rewrite_content(content_) : log_.save_content(content_, unsaved_changes_);
-  } catch (const std::system_error&) {
+  } catch (const std::exception&) {
     needs_rewrite_ |= unsaved_changes_.size() > kMaxUnsavedChangeCount;
     if (needs_rewrite_) discard_unsaved_changes();
+    is_admitted_ = content_.state.is_admitted() && !is_log_damaged;
     throw;
   }
   discard_unsaved_changes();
   needs_rewrite_ = false;
   saved_state_ = content_.state;
+  is_admitted_ = content_.state.is_admitted();
   has_records_ = content_.has_records();
 }
 

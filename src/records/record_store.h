@@ -43,17 +43,20 @@ class RecordLog {
   virtual void save_content(const StoreContent& content, const RecordChanges& changes) = 0;
   /// Likewise for any `content`.
   virtual void rewrite_content(const StoreContent& content) = 0;
+  /// Whether load_content might not return what was last loaded or saved. Only rewrite_content clears that.
+  virtual bool is_damaged() = 0;
 };
 
 struct StoreActivity {
   std::uint64_t completion_count = 0;  ///< Of the requests that showed a further completed publication.
   std::uint64_t refusal_count = 0;
   bool has_records = false;  ///< See StoreContent.
-  bool is_admitted = false;  ///< See StoreState.
+  bool is_admitted = false;  ///< See StoreState. Also false while a damaged log cannot be rewritten.
 };
 
 /// A member's records. What a method returns is durable; if the disk fails, it throws the error of the
-/// RecordLog instead. Thread-safe; methods block while another one writes.
+/// RecordLog instead. A damaged log is first rewritten from memory. Thread-safe; methods block while another
+/// one writes.
 class RecordStore {
  public:
   /// `log` must outlive the store. `incarnation` is not 0, and differs from that of every earlier store.

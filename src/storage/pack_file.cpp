@@ -2,10 +2,7 @@
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 #include <unistd.h>
-
-#include "base/file.h"
 
 namespace dfamin::storage {
 namespace {
@@ -15,19 +12,6 @@ namespace fs = std::filesystem;
 /// Each failed read of a bad sector can take seconds.
 constexpr unsigned kMaxScanErrorCount = 32;
 constexpr std::size_t kPayloadChunkSize = 256 << 10;
-
-FileStamp make_stamp(const struct stat& status) {
-  return {status.st_dev, status.st_ino, static_cast<std::uint64_t>(status.st_size),
-          status.st_ctim.tv_sec * std::nano::den + status.st_ctim.tv_nsec};
-}
-
-FileStamp read_descriptor_stamp(const File& file) {
-  struct stat status {};
-  if (fstat(file.get_descriptor(), &status) != 0) throw_file_error("stat", file.get_path());
-  return make_stamp(status);
-}
-
-void evict_pages(const File& file) { posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED); }
 
 class PackScanner {
  public:
@@ -100,12 +84,6 @@ class PackScanner {
 };
 
 }  // namespace
-
-FileStamp read_file_stamp(const fs::path& path) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0) throw_file_error("stat", path);
-  return make_stamp(status);
-}
 
 bool is_resource_shortage(const std::system_error& error) {
   return std::ranges::count(std::array{EMFILE, ENFILE, ENOMEM, ENOSPC, EDQUOT}, error.code().value()) > 0;

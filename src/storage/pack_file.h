@@ -8,22 +8,11 @@
 #include <system_error>
 #include <vector>
 
+#include "base/file_stamp.h"
 #include "storage/fragment_record.h"
 #include "storage/read_monitor.h"
 
 namespace dfamin::storage {
-
-/// Changes if a file is replaced, written or truncated, or gets other permissions.
-struct FileStamp {
-  std::uint64_t device = 0;
-  std::uint64_t inode = 0;
-  std::uint64_t size = 0;
-  std::int64_t change_nanoseconds = 0;
-
-  bool operator==(const FileStamp&) const = default;
-};
-
-FileStamp read_file_stamp(const std::filesystem::path& path);
 
 /// Whether `error` is a lack of descriptors, memory or disk space, which says nothing about stored bytes.
 bool is_resource_shortage(const std::system_error& error);

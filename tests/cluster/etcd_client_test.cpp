@@ -148,6 +148,16 @@ TEST_F(EtcdClientTest, WriteOfAnEarlierGenerationMissesTheRebuiltEtcd) {
   }
 }
 
+TEST_F(EtcdClientTest, MemberCallsMissAnEtcdOfAnotherGeneration) {
+  EtcdClientOptions options = make_options();
+  options.timeout = 1s;
+  EtcdClient etcd(options);
+  etcd.get_gateway().require_history({.generation = {1, 7}});
+  EXPECT_THROW(list_members(etcd), UnavailableError);
+  EXPECT_THROW(add_learner(etcd, get_config(0).address.get_api_url()), UnavailableError);
+  EXPECT_EQ(list_members(get_etcd(0)).size(), 1U);
+}
+
 TEST_F(EtcdClientTest, MirrorFollowsBurstsAndCompactions) {
   EtcdClient& etcd = get_etcd(0);
   std::atomic<std::size_t> key_count = 0;

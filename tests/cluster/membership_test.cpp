@@ -71,7 +71,7 @@ TEST_F(MembershipTest, NodeFindsTheClusterAfterAllItsSeedsWereRemoved) {
   start_node(2);
   wait_until_settled();
 
-  ClusterAdmin admin(get_directory());
+  ClusterAdmin admin = make_admin();
   EXPECT_THROW(admin.remove_node(0, 0s), UnavailableError);
   get_etcd(2).put_key(make_node_key(kDrainedPrefix, 0), "");
   admin.remove_node(0, 60s);

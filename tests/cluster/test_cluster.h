@@ -32,9 +32,13 @@ class ClusterTest : public testing::Test {
     wait_until_settled();
   }
 
+  /// These nodes store no records.
+  ClusterAdmin make_admin() const {
+    return ClusterAdmin(get_directory(), [](EtcdClient&) {});
+  }
+
   NodeId add_node() {
-    return ClusterAdmin(get_directory())
-        .add_node(allocate_loopback_hosts(1, get_directory().load_nodes()).front(), {});
+    return make_admin().add_node(allocate_loopback_hosts(1, get_directory().load_nodes()).front(), {});
   }
 
   void start_node(NodeId node_id, const std::string& program_version = get_program_version()) {

@@ -13,7 +13,7 @@ TEST_F(WriteBarrierTest, IsNotOpenedByThePublicationOfAnotherGeneration) {
   const NodeConfig config = get_config(0);
   const File lock = lock_node_directories(config);
   Transport transport(make_transport_options(config));
-  const Membership membership(config, transport);
+  Membership membership(config, transport);
   WriteBarrier barrier(config, transport, membership);
   barrier.record_publication(/*generation_counter=*/1);
   EXPECT_THROW(barrier.await_recent_publication(), UnavailableError);

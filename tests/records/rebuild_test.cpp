@@ -1,7 +1,6 @@
 #include "records/rebuild.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "records/record_offer.h"
 #include "tests/records/simulated_cluster.h"
@@ -40,17 +39,17 @@ TEST(LossRiskTest, NeedsAllMembersOrAnIntactOneOfEveryMajority) {
   EXPECT_FALSE(is_safe("iii--", {2, 3, 4}));
 }
 
-TEST(LossRiskTest, RebootsMayHideSnapshotsOnTheToleratedNodes) {
+TEST(LossRiskTest, RebootsMayHideSnapshotsOnAnyMinority) {
   const auto make_disks = [](std::size_t intact_count, std::size_t rebooted_count, std::size_t silent_count) {
     return std::string(intact_count, 'i') + std::string(rebooted_count, 'b') + std::string(silent_count, '-');
   };
   EXPECT_FALSE(is_safe(make_disks(15, 12, 4), {}, {}));
   EXPECT_TRUE(is_safe(make_disks(16, 12, 3), {}, {}));
-  EXPECT_FALSE(is_safe(make_disks(0, 333, 67), {}, {}));
-  EXPECT_TRUE(is_safe(make_disks(0, 334, 66), {}, {}));
+  EXPECT_FALSE(is_safe(make_disks(0, 398, 2), {}, {}));
+  EXPECT_TRUE(is_safe(make_disks(0, 399, 1), {}, {}));
   EXPECT_TRUE(is_safe(make_disks(0, 201, 199), {}, {.max_rollback_count = 0}));
-  // A known issue: above 31 members, the snapshots of over a third and the silent nodes can be a majority.
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_safe(make_disks(199, 150, 51), {}, {})), "is_safe");
+  EXPECT_FALSE(is_safe(make_disks(199, 150, 51), {}, {}));
+  EXPECT_TRUE(is_safe(make_disks(200, 150, 50), {}, {}));
 }
 
 class RebuildTest : public testing::Test {
@@ -146,12 +145,13 @@ TEST_F(RebuildTest, FetchesAllPages) {
   EXPECT_EQ(finish_rebuild({nodes_, make_options()}, nodes_).jobs.size(), 5U);
 }
 
-TEST_F(RebuildTest, OnlyTheOperatorGivesUpMostDisks) {
+TEST_F(RebuildTest, OnlyAnAcceptedLossGivesUpMostDisks) {
   for (const NodeId node : {1, 2}) cluster_.nodes[node].replace_disk({});
   RebuildOptions options = make_options();
   options.is_automatic = true;
   EXPECT_THROW(finish_rebuild({nodes_, options}, nodes_), RebuildRefusedError);
-  finish_rebuild({nodes_, make_options()}, nodes_);
+  EXPECT_THROW(finish_rebuild({nodes_, make_options()}, nodes_), RebuildRefusedError);
+  EXPECT_TRUE(finish_rebuild({nodes_, make_options(1, true)}, nodes_).may_have_lost_records);
 }
 
 TEST(ForkRebuildTest, OnlyTheOperatorMergesForksThatHaveEachChangedTheirMembers) {

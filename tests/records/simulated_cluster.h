@@ -15,6 +15,7 @@ struct MemoryLog : RecordLog {
   StoreContent load_content() override { return content; }
   void save_content(const StoreContent& new_content, const RecordChanges& changes) override;
   void rewrite_content(const StoreContent& new_content) override;
+  bool is_damaged() override { return false; }
 
   StoreContent content;
   bool is_failing = false;

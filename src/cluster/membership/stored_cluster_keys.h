@@ -7,6 +7,9 @@
 namespace dfamin {
 
 inline constexpr const char* kMemberListKey = "scrubbed/cluster/members";
+/// An empty key with this prefix asks the coordinator to publish the ClusterRecord. It then gives the key a
+/// value, in the same etcd and under the same lease.
+inline constexpr const char* kPublicationRequestPrefix = "mirrored/publication-request/";
 
 /// Returns the puts of kMemberListKey and kMemberChangesKey.
 std::vector<Operation> make_member_operations(const MemberList& list);

@@ -14,23 +14,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxSeedCount = 16;
-constexpr auto kBaseTimeout = 15s;
-constexpr auto kTimeoutPerNode = 250ms;
+constexpr auto kRemovalRetryDuration = 15s;
+/// A removal also stops advancing in an etcd that the other nodes have replaced. Only a publication shows
+/// that.
+constexpr auto kPublicationInterval = 10s;
 constexpr auto kPollInterval = 200ms;
-
-/// Any node may be a voter by now. The seeds were voters last, so they come first.
-EtcdClientOptions make_operator_options(const ClusterDirectory& directory) {
-  const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
-  const std::vector<NodeAddress>& seeds = nodes.rbegin()->second.seeds;
-  EtcdClientOptions options{.credentials = directory.get_operator_credentials(),
-                            .timeout = kBaseTimeout + kTimeoutPerNode * std::ssize(nodes)};
-  for (const auto& [node_id, node] : nodes) {
-    const bool is_seed = std::ranges::count(seeds, node.address) > 0;
-    options.endpoints.insert(is_seed ? options.endpoints.begin() : options.endpoints.end(),
-                             node.address.get_etcd_client_url());
-  }
-  return options;
-}
 
 /// Reserves the ID of `address` against commands that use another copy of the cluster's directory.
 void claim_node_id(EtcdClient& etcd, const NodeAddress& address) {
@@ -63,11 +51,12 @@ std::string describe_remaining_vote(const ClusterView& view, NodeId node_id) {
 }
 
 /// Returns what the removal of `node_id` still waits for, or an empty string.
-std::string advance_removal(EtcdClient& etcd, NodeId node_id, bool accepts_data_loss) try {
+std::string advance_removal(EtcdClient& etcd, NodeId node_id, bool accepts_data_loss) {
   const std::string removed_key = make_node_key(kRemovedPrefix, node_id);
   const std::string value = accepts_data_loss ? kDataLossAcceptedValue : "";
-  if (const auto entry = etcd.get_key(removed_key);
-      entry && entry->value != value && entry->value != kDrainedValue)
+  const std::optional<KeyValue> entry = etcd.get_key(removed_key);
+  if (!entry) throw UnavailableError("etcd has lost the removal");
+  if (entry->value != value && entry->value != kDrainedValue)
     etcd.commit_transaction(
         {{compare_mod_revision(removed_key, entry->mod_revision)}, {make_put(removed_key, value)}});
   if (!etcd.get_key(make_node_key(kNodePrefix, node_id))) return {};
@@ -79,17 +68,38 @@ std::string advance_removal(EtcdClient& etcd, NodeId node_id, bool accepts_data_
   if (is_drained) return {};
   const std::optional<KeyValue> obstacle = etcd.get_key(make_node_key(kDrainObstaclePrefix, node_id));
   return obstacle ? obstacle->value : "its data is moving to other nodes";
-} catch (const UnavailableError& error) {
-  return error.what();
 }
 
 }  // namespace
 
-ClusterAdmin::ClusterAdmin(ClusterDirectory directory)
-    : directory_(std::move(directory)), etcd_(make_operator_options(directory_)) {}
+ClusterAdmin::ClusterAdmin(ClusterDirectory directory, std::function<void(EtcdClient&)> await_publication)
+    : directory_(std::move(directory)),
+      await_publication_(std::move(await_publication)),
+      etcd_(connect_to_etcd(directory_)) {}
+
+bool ClusterAdmin::reconnect_client() {
+  const Generation previous_generation = std::exchange(etcd_, connect_to_etcd(directory_)).generation;
+  return etcd_.generation > previous_generation;
+}
+
+auto ClusterAdmin::repeat_after_rebuild(const auto& operation) {
+  for (;;) {
+    try {
+      return operation();
+    } catch (const UnavailableError&) {
+      if (!reconnect_client()) throw;
+    }
+  }
+}
 
 NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& settings) {
-  const ClusterView view = fetch_view(etcd_);
+  return repeat_after_rebuild([&] { return attempt_addition(host, settings); });
+}
+
+NodeId ClusterAdmin::attempt_addition(const HostEntry& host, const NodeSettings& settings) {
+  EtcdClient& etcd = *etcd_.client;
+  const ClusterView view = fetch_view(etcd);
+  await_publication_(etcd);  // Also, without a majority, the claim below would outlast the failed command.
   NodeId highest_id = view.nodes.empty() ? 0 : view.nodes.rbegin()->first;
   for (const auto& [node_id, node] : directory_.load_nodes()) {
     const bool is_repeated =
@@ -112,18 +122,39 @@ NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& setting
       claimed_id = pending.id;
   }
   const NodeId node_id = claimed_id.value_or(highest_id + 1);
-  directory_.create_node(node_id, host, settings, choose_seeds(view),
-                         std::bind_front(claim_node_id, std::ref(etcd_)));
+  directory_.create_node(node_id, host, settings, choose_seeds(view), [&](const NodeAddress& address) {
+    claim_node_id(etcd, address);
+    await_publication_(etcd);
+  });
   update_seeds(view);
   return node_id;
 }
 
 void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout, bool accepts_data_loss) {
   const auto deadline = Clock::now() + timeout;
-  begin_removal(node_id, accepts_data_loss);
+  repeat_after_rebuild([&] { begin_removal(node_id, accepts_data_loss); });
+  auto publication_time = Clock::now() + kPublicationInterval;
+  bool has_failed = false;
+  ClusterView view;
   for (std::string logged_obstacle;; std::this_thread::sleep_for(kPollInterval)) {
-    const std::string obstacle = advance_removal(etcd_, node_id, accepts_data_loss);
-    if (obstacle.empty()) break;
+    std::string obstacle;
+    try {
+      if (std::exchange(has_failed, false)) {
+        reconnect_client();
+        begin_removal(node_id, accepts_data_loss);  // A rebuilt etcd may lack it.
+      }
+      obstacle = advance_removal(*etcd_.client, node_id, accepts_data_loss);
+      if (obstacle.empty() || Clock::now() >= publication_time) {
+        view = fetch_view(*etcd_.client);
+        await_publication_(*etcd_.client);
+        publication_time = Clock::now() + kPublicationInterval;
+      }
+      if (obstacle.empty()) break;
+    } catch (const std::runtime_error& error) {
+      // Also a refusal of begin_removal: after a rebuild, no node is healthy at first.
+      has_failed = true;
+      obstacle += (obstacle.empty() ? "" : "; ") + std::string(error.what());
+    }
     if (Clock::now() > deadline) {
       throw UnavailableError(
           fmt::format("the removal of node {} continues, so leave it running: {}", node_id, obstacle));
@@ -132,14 +163,15 @@ void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout, boo
       spdlog::info("removing node {}: {}", node_id, obstacle);
   }
   const File lock = directory_.acquire_lock();
-  update_seeds(fetch_view(etcd_));
+  update_seeds(view);
 }
 
 void ClusterAdmin::begin_removal(NodeId node_id, bool accepts_data_loss) {
   const File lock = directory_.acquire_lock();
   const std::string prefix = kRemovedPrefix;
-  for (const auto deadline = Clock::now() + kBaseTimeout;; std::this_thread::sleep_for(kPollInterval)) {
-    const ClusterView view = fetch_view(etcd_);
+  for (const auto deadline = Clock::now() + kRemovalRetryDuration;;
+       std::this_thread::sleep_for(kPollInterval)) {
+    const ClusterView view = fetch_view(*etcd_.client);
     if (view.removed_nodes.contains(node_id)) return;
     const NodeId added_node = directory_.read_added_node();
     if (!view.has_node_id(node_id) && !directory_.load_nodes().contains(node_id) &&
@@ -153,7 +185,7 @@ void ClusterAdmin::begin_removal(NodeId node_id, bool accepts_data_loss) {
         {compare_no_write_after(prefix, prefix + '~', view.revision)},
         {make_put(make_node_key(prefix, node_id), ""), make_delete(make_node_key(kPendingPrefix, node_id))}};
     try {
-      if (etcd_.commit_transaction(removal).succeeded) return;
+      if (etcd_.client->commit_transaction(removal).succeeded) return;
     } catch (const UnavailableError&) {
       if (Clock::now() > deadline) throw;
     }

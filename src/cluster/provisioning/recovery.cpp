@@ -12,7 +12,6 @@
 #include "config/node_files.h"
 #include "etcd/supervisor/member_requests.h"
 #include "net/rpc.h"
-#include "records/store_query.h"
 
 namespace dfamin {
 namespace {
@@ -24,7 +23,6 @@ constexpr auto kPollInterval = 200ms;
 constexpr auto kCallTimeout = 2s;
 /// For nodes that the operator has only just started.
 constexpr auto kNodeWaitTime = 10s;
-constexpr auto kAdditionWaitTime = 10s;
 
 /// Sends `request` to one node that is not among `failed_nodes`. Adds that node to them if another may
 /// succeed.
@@ -129,27 +127,6 @@ void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds time
           "the cluster has no quorum after {} s; `dfamin cluster status` names the cause", timeout.count()));
     }
   }
-}
-
-bool await_stored_addition(const ClusterDirectory& directory, NodeId node_id) {
-  const auto deadline = Clock::now() + kAdditionWaitTime;
-  Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});
-  std::vector<NodeId> node_ids = set_peer_addresses(transport, directory);
-  std::erase(node_ids, node_id);
-  for (; Clock::now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
-    const auto reports = call_peers<StoreReport>(transport, node_ids, kStoreQueryMethod,
-                                                 encode_message(StoreQuery()), kCallTimeout);
-    if (reports.empty()) return true;  // They run an earlier release, which stores no records.
-    std::set<NodeId> holders;
-    for (const auto& [holder, report] : reports) {
-      if (report.highest_node_id >= node_id) holders.insert(holder);
-    }
-    if (std::ranges::any_of(holders,
-                            [&](NodeId holder) { return reports.at(holder).members.has_majority(holders); }))
-      return true;
-    std::erase_if(node_ids, [&](NodeId other) { return !reports.contains(other); });
-  }
-  return false;
 }
 
 void request_rebuild_at_start(const NodeConfig& config) {

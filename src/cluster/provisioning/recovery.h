@@ -19,10 +19,6 @@ std::vector<NodeId> recover_cluster(const ClusterDirectory& directory, const Rec
 /// publication. Throws UnavailableError after `timeout`.
 void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout);
 
-/// Waits until a majority of the members has stored that `node_id` was added, so that a rebuild keeps it.
-/// Returns false if that takes seconds, as it does without a majority.
-bool await_stored_addition(const ClusterDirectory& directory, NodeId node_id);
-
 /// Makes the node rebuild etcd at its next start, even if too few others answer to rule out a loss. Throws
 /// InvalidInputError if the node runs, or has no records.
 void request_rebuild_at_start(const NodeConfig& config);

@@ -27,6 +27,8 @@ constexpr auto kQueryTimeout = 1500ms;
 constexpr unsigned kMaxRegressionCount = 20;
 /// Status 429 of a member that lags in applying its log, and so proposes no request.
 constexpr std::string_view kOverloadMessage = "etcdserver: too many requests";
+constexpr const char* kOtherHistoryMessage =
+    "the member does not show the history that this node has seen, as if there were no quorum";
 
 /// Whether the revisions of `method` are those of RevisionOffset. Maintenance uses etcd's own numbers.
 bool has_translated_revisions(std::string_view method) {
@@ -84,6 +86,8 @@ MemberReply EtcdGateway::call_member(const std::string& method, const json& requ
   const auto deadline = start_time + options.timeout.value_or(timeout_);
   const Revision min_revision = seen_revision_;
   const bool is_translated = has_translated_revisions(method);
+  // After a rebuild, one address can have a member of either etcd.
+  const bool is_member_call = tracks_history_ && method.starts_with("cluster/");
   PostRequest post{
       .body = (is_translated ? translate_request(request, !options.is_idempotent) : request).dump(),
       .requires_leader = options.requires_leader};
@@ -98,16 +102,18 @@ MemberReply EtcdGateway::call_member(const std::string& method, const json& requ
              !(options.stop_token.stop_possible() && is_superseded(endpoint));
     };
     const auto attempt_time = Clock::now();
-    PostResponse response = post_request(endpoint, post);
+    // A change of the members takes no condition, and the check of its reply would come too late.
+    const bool may_send = !is_member_call || options.is_idempotent || query_member_history(endpoint);
+    PostResponse response =
+        may_send ? post_request(endpoint, post) : PostResponse{.body = kOtherHistoryMessage};
     // Calls through the Raft log are also slow with a slow disk, which must not delay a renewal's failover.
     if (response.status != 0 && options.revision_check != RevisionCheck::kLinearizable)
       record_latency(Clock::now() - attempt_time);
     if (options.stop_token.stop_requested()) throw UnavailableError("the etcd call was stopped");
     std::optional<json> reply = response.status == 200 ? parse_reply(response.body) : std::nullopt;
-    if (reply && is_translated && !translate_reply(endpoint, *reply)) {
+    if (reply && (is_translated || is_member_call) && !translate_reply(endpoint, *reply)) {
       reply.reset();
-      response.body =
-          "the member does not show the history that this node has seen, as if there were no quorum";
+      response.body = kOtherHistoryMessage;
     }
     if (reply && accept_revision(*reply, min_revision, options.revision_check)) {
       confirm_endpoint(endpoint);
@@ -336,21 +342,26 @@ json EtcdGateway::translate_request(const json& request, bool is_write) const {
 
 /// Returns false if the member has another history, or does not show it.
 bool EtcdGateway::translate_reply(const std::string& endpoint, json& reply) {
-  const json& header = reply.at("header");
-  if (!check_member_history(endpoint, get_integer(header, "member_id"), get_integer(header, "raft_term")))
-    return false;
+  if (!check_member_history(endpoint, reply)) return false;
   reply = get_revision_offset().translate_reply(std::move(reply));
   return true;
 }
 
 /// A member that continues another history starts a Raft term, so one read for each member and term suffices.
-bool EtcdGateway::check_member_history(const std::string& endpoint, std::uint64_t member_id,
-                                       std::uint64_t term) try {
-  std::unique_lock lock(mutex_);
-  if (const auto checked = checked_terms_.find(member_id);
-      checked != checked_terms_.end() && checked->second == term)
-    return true;
-  lock.unlock();
+bool EtcdGateway::check_member_history(const std::string& endpoint, const json& reply) {
+  const json& header = reply.at("header");
+  const auto find_checked_term = [&]() -> std::optional<std::uint64_t> {
+    const std::lock_guard lock(mutex_);
+    const auto checked = checked_terms_.find(get_integer(header, "member_id"));
+    return checked == checked_terms_.end() ? std::nullopt : std::optional(checked->second);
+  };
+  // Another member may have taken the address since `reply`.
+  return find_checked_term() == get_integer(header, "raft_term") ||
+         (query_member_history(endpoint) && find_checked_term().has_value());
+}
+
+/// Returns whether the member that is at `endpoint` now has an acceptable history.
+bool EtcdGateway::query_member_history(const std::string& endpoint) try {
   std::optional<json> reply = query_member(
       endpoint, "kv/txn",
       encode_transaction(
@@ -361,12 +372,13 @@ bool EtcdGateway::check_member_history(const std::string& endpoint, std::uint64_
   EtcdHistory history{offset.get_generation()};
   for (const KeyValue& entry : entries.at(2)) history.member_changes = json::parse(entry.value);
 
-  lock.lock();
+  const std::lock_guard lock(mutex_);
   if (!history.contains(required_history_) || !history.may_follow(followed_revision_)) return false;
   if (revision_offset_ && tracks_history_ && revision_offset_->get_generation() != history.generation)
     return false;
   revision_offset_ = offset;
-  checked_terms_[member_id] = term;
+  const json& header = reply->at("header");
+  checked_terms_[get_integer(header, "member_id")] = get_integer(header, "raft_term");
   return true;
 } catch (const DamagedMemberError&) {
   return false;

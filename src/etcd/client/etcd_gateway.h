@@ -85,6 +85,10 @@ class EtcdGateway {
   /// Whether this client has seen a history that etcd no longer has: that of an earlier generation, or
   /// revisions which the members have lost. Only a new client can continue.
   bool is_outdated() const;
+  /// Whether all that this client has read and written is in the etcd of `generation`, as far as it knows.
+  bool uses_generation(Generation generation) const {
+    return get_generation() == generation && !is_outdated() && !is_aborted_;
+  }
 
   /// Makes running and later calls fail.
   void abort_calls() { is_aborted_ = true; }
@@ -105,7 +109,8 @@ class EtcdGateway {
   RevisionOffset get_revision_offset() const;
   nlohmann::json translate_request(const nlohmann::json& request, bool is_write) const;
   bool translate_reply(const std::string& endpoint, nlohmann::json& reply);
-  bool check_member_history(const std::string& endpoint, std::uint64_t member_id, std::uint64_t term);
+  bool check_member_history(const std::string& endpoint, const nlohmann::json& reply);
+  bool query_member_history(const std::string& endpoint);
   bool accept_revision(const nlohmann::json& reply, Revision min_revision, RevisionCheck check);
 
   const TransportCredentials credentials_;

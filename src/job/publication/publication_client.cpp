@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "etcd/client/etcd_gateway.h"
 #include "net/rpc.h"
 
 namespace dfamin {
@@ -20,7 +21,7 @@ constexpr auto kProblemTimeout = 1s;
 
 }  // namespace
 
-PublicationResult request_publication(Transport& transport, const Membership& membership,
+PublicationResult request_publication(Transport& transport, Membership& membership,
                                       PublicationDemand demand) {
   const auto deadline = Clock::now() + kRetryDuration;
   std::string error = "the cluster has no coordinator";
@@ -36,7 +37,10 @@ PublicationResult request_publication(Transport& transport, const Membership& me
       }
       if (call.wait_for(0s) == std::future_status::ready) {
         try {
-          return decode_message<PublicationResult>(call.get());
+          const auto result = decode_message<PublicationResult>(call.get());
+          // The view follows a new etcd before the services restart.
+          if (membership.get_etcd().get_gateway().uses_generation(result.generation)) return result;
+          error = "this node has yet to join the rebuilt etcd";
         } catch (const UnavailableError& failure) {
           error = failure.what();
         }

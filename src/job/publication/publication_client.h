@@ -25,10 +25,9 @@ struct PublicationDemand {
   Revision fencing_token = 0;  ///< Of the coordinator that the sender knows. await_publication sets it.
 };
 
-/// Returns once a majority of the members has synced a read of etcd that began after this call. Outlasts a
-/// brief failure or an election. Throws UnavailableError.
-PublicationResult request_publication(Transport& transport, const Membership& membership,
-                                      PublicationDemand demand);
+/// Returns once a majority of the members has synced a read that began after this call, of the etcd that this
+/// node's client uses. Outlasts a brief failure or an election. Throws UnavailableError.
+PublicationResult request_publication(Transport& transport, Membership& membership, PublicationDemand demand);
 
 /// Thread-safe.
 class PublicationClient {

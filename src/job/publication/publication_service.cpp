@@ -98,6 +98,7 @@ Clock::time_point PublicationService::run_due_publication() {
   publish_for(std::move(waiters), is_periodic);
   has_failed_ = false;
   term_->announce_placement();
+  term_->answer_operator_requests();
   if (term_->advance_members()) next_periodic_time_ = now;
   return now;
 }

@@ -40,6 +40,17 @@ MemberChanges make_initial_changes(const ClusterView& view, const NodeConfig& co
           .migration_revision = view.revision};
 }
 
+/// Returns the keys under kPublicationRequestPrefix that have no answer.
+std::vector<KeyValue> list_operator_requests(const MirrorSnapshot& mirror) {
+  std::vector<KeyValue> requests;
+  const MirrorSnapshot::Entries& entries = mirror.get_entries();
+  for (auto entry = entries.lower_bound(kPublicationRequestPrefix);
+       entry != entries.end() && entry->first.starts_with(kPublicationRequestPrefix); ++entry) {
+    if (entry->second.value.empty()) requests.push_back(entry->second);
+  }
+  return requests;
+}
+
 /// Another node may reach the members that hold their leases, but do not answer this one.
 void resign_if_cut_off(Membership& membership, const MemberList& members, const MemberExchange& exchange) {
   const auto view = membership.get_view();
@@ -74,7 +85,8 @@ void PublicationTerm::publish_records(std::span<const PublicationDemand> demands
     scope.initial_members = choose_members(*view, {});
   for (const PublicationDemand& demand : demands) add_demand(demand, scope);
   if (is_periodic) add_periodic_reads(scope);
-  scope.query.includes_cluster_record = has_cluster_record_changed();
+  operator_requests_ = list_operator_requests(*node_.membership.get_mirror());
+  scope.query.includes_cluster_record = !operator_requests_.empty() || has_cluster_record_changed();
   for (int round = 0; round < kMaxRoundCount; ++round) {
     prepare_first_list(scope);
     publisher_.begin_round(scope);
@@ -116,8 +128,12 @@ void PublicationTerm::prepare_first_list(PublicationScope& scope) {
 bool PublicationTerm::is_publication_awaited() const {
   if (publisher_.has_waiting_store()) return true;
   const auto mirror = node_.membership.get_mirror();
+  const auto is_unread = [&](const KeyValue& entry) {
+    return entry.mod_revision > publisher_.get_read_revision();
+  };
   const auto entry = mirror->get_entries().find(kPlacementKey);
-  return entry != mirror->get_entries().end() && entry->second.mod_revision > publisher_.get_read_revision();
+  return (entry != mirror->get_entries().end() && is_unread(entry->second)) ||
+         std::ranges::any_of(list_operator_requests(*mirror), is_unread);
 }
 
 void PublicationTerm::exchange_messages() { exchange_.exchange_messages(receivers_); }
@@ -180,6 +196,7 @@ bool PublicationTerm::has_cluster_record_changed() const {
 PublicationResult PublicationTerm::make_result(const PublicationDemand& demand) const {
   PublicationResult result = publisher_.make_result(demand.job_names.empty() ? "" : demand.job_names[0]);
   result.latest_change_revision = database_.get_latest_change_revision();
+  result.generation = node_.etcd.get_generation();
   return result;
 }
 
@@ -189,6 +206,14 @@ void PublicationTerm::announce_placement() {
   const std::string& log = publisher_.get_records().get_placement().encoded_log;
   if (log.empty() || (announced != mirror->get_entries().end() && announced->second.value == log)) return;
   node_.etcd.commit_transaction({{coordinator_.get_fence()}, {make_put(kPublishedPlacementKey, log)}});
+}
+
+void PublicationTerm::answer_operator_requests() {
+  for (const KeyValue& request : std::exchange(operator_requests_, {})) {
+    node_.etcd.commit_transaction(
+        {{coordinator_.get_fence(), compare_mod_revision(request.key, request.mod_revision)},
+         {make_put(request.key, "published", request.lease)}});
+  }
 }
 
 bool PublicationTerm::advance_members() {

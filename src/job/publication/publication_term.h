@@ -22,14 +22,16 @@ class PublicationTerm {
   /// changed, the running jobs, and its share of the comparison of all jobs. Throws UnavailableError.
   void publish_records(std::span<const PublicationDemand> demands, bool is_periodic);
 
-  // These three require that publish_records has just returned.
+  // These four require that publish_records has just returned.
   PublicationResult make_result(const PublicationDemand& demand) const;
   /// Updates kPublishedPlacementKey.
   void announce_placement();
+  /// See kPublicationRequestPrefix.
+  void answer_operator_requests();
   /// Advances the member list. Returns whether the next publication should follow at once.
   bool advance_members();
 
-  /// Whether nodes wait for a publication: of a placement log that has changed, or to be admitted.
+  /// Whether a publication is awaited: of a changed placement log, to be admitted, or for the operator.
   bool is_publication_awaited() const;
 
   /// Lets the nodes outside the majority catch up. Does not block.
@@ -54,6 +56,7 @@ class PublicationTerm {
   Publisher publisher_;
   MemberExchange exchange_;
   std::set<NodeId> receivers_;
+  std::vector<KeyValue> operator_requests_;  ///< Those that precede the latest publication.
   std::uint64_t periodic_count_ = 0;
   Revision compared_change_revision_ = 0;
 };

@@ -14,7 +14,7 @@ namespace dfamin {
 /// etcd. Thread-safe.
 class WriteBarrier {
  public:
-  WriteBarrier(const NodeConfig& config, Transport& transport, const Membership& membership)
+  WriteBarrier(const NodeConfig& config, Transport& transport, Membership& membership)
       : timeout_(get_replacement_delay(config)), transport_(transport), membership_(membership) {}
 
   /// Throws UnavailableError if no publication has completed recently, and a further one fails.
@@ -26,7 +26,7 @@ class WriteBarrier {
  private:
   const Clock::duration timeout_;
   Transport& transport_;
-  const Membership& membership_;
+  Membership& membership_;
   std::atomic<Clock::time_point> expiry_time_{};
   const Clock::time_point start_time_ = Clock::now();
   std::mutex mutex_;  // Guards the members below, which describe the latest failure in a long outage.

@@ -70,8 +70,9 @@ def test_added_node_finds_a_survivor_that_is_being_removed(tmp_path):
         add_node(cluster, 1)
         cluster.run_operator("wait", "--min-nodes", 2)
         cluster.run_operator("remove", 0, "--timeout", 0, exit_code=1)
+        cluster.run_operator("add", cluster.get_host(2), *cluster.options)
         cluster.stop_processes([1])  # Node 0 is the only voter, as after a recovery.
-        add_node(cluster, 2)
+        cluster.start_processes([2])
         wait_until(lambda: "registered at revision" in cluster.read_log(2))
         cluster.start_processes([1])  # Without it, the members are no majority.
         wait_until(lambda: cluster.get_job_code("unknown", 2) == 404)

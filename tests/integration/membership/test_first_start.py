@@ -116,6 +116,7 @@ def test_reinstalled_majority_does_not_replace_the_surviving_voter(create_cluste
     survivor_config = cluster.directory / "node-2/node.toml"
     cluster.run("cluster", "recover", "--config", survivor_config, "--accept-data-loss")
     cluster.start_processes(range(3))
+    cluster.run("cluster", "wait", "--min-nodes", 3)
     assert [job["name"] for job in cluster.run_json("jobs")] == ["job"]
 
 

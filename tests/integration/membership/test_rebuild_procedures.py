@@ -23,7 +23,8 @@ def test_one_store_suffices_beside_emptied_nodes(tmp_path, small_input):
             shutil.rmtree(cluster.get_machine(node_id) / "data")
         cluster.start_processes(range(3))
         wait_until(lambda: "have no records" in cluster.read_log(1))  # Only the operator gives up most disks.
-        cluster.run_operator("recover")
+        cluster.run_operator("recover", exit_code=1)
+        cluster.run_operator("recover", "--accept-data-loss")
         assert list_jobs(cluster) == expected_jobs
 
 

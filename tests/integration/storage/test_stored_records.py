@@ -118,6 +118,24 @@ def test_deleted_job_stays_deleted(cluster, small_input):
     wait_until(lambda: not list_packs(cluster))
 
 
+def test_running_nodes_rewrite_their_damaged_record_files(cluster, small_input):
+    record_files = [cluster.get_machine(node_id) / "data/records/log" for node_id in (0, 1)]
+    record_files[0].unlink()
+    with record_files[1].open("r+b") as record_file:
+        record_file.seek(100)
+        record_file.write(b"damage")
+    cluster.stop_processes([2], signal.SIGTERM)
+    _, digest = complete_job(cluster, "job", small_input)
+    # Only the scrub finds a change that coincides with a write of the node.
+    wait_until(lambda: all("this node writes it again" in cluster.read_log(node_id) for node_id in (0, 1)))
+    wait_until(lambda: cluster.get_job_code("job", 0) == 200)
+    cluster.stop_processes([0, 1])
+    for node_id in range(3):
+        cluster.simulate_reboot(node_id)
+    cluster.start_all()
+    assert_downloads(cluster, "job", digest)
+
+
 def test_damaged_record_file_is_reported_and_refilled(cluster, small_input):
     _, digest = complete_job(cluster, "job", small_input)
     cluster.stop_processes([0], signal.SIGTERM)
