@@ -526,6 +526,8 @@ components:
         finished_shard_count: {type: integer, description: For shard files instead of `finished_state_count`.}
         id_count: {type: [integer, "null"], description: "Of grouped shard files: the states without an added dead state."}
         label_count: {type: [integer, "null"], description: "Of grouped shard files: the distinct rule sets."}
+        state_id_digest: {type: [string, "null"], description: "Of a complete job of shard files, which `download` checks. Null if release 0.5.0 completed it."}
+        label_table_digest: {type: [string, "null"], description: Likewise for its label table.}
         has_invalid_input: {type: boolean, description: The job has failed for a conflict or a missing transition.}
         phase_bytes_sent: {type: object, additionalProperties: {$ref: "#/components/schemas/PerNode"}}
         round: {type: integer, description: Refinement rounds executed.}

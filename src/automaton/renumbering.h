@@ -3,6 +3,7 @@
 #pragma once
 
 #include "automaton/dataset.h"
+#include "automaton/verified_digests.h"
 
 namespace dfamin {
 
@@ -33,6 +34,8 @@ struct Renumbering {
   StoredAutomaton user_input;
   std::uint64_t user_input_checksum = 0;
   Dataset user_states;  ///< The user's number of each internal input state. Empty in kCopied.
+  /// From kVerified on, and at the end of kCopied: what verify_quotient has accepted.
+  QuotientDigests internal_digests;
 
   // In kRestored. The output and the state map of the checkpoint are then the user's.
   StoredAutomaton internal_output;

@@ -3,6 +3,7 @@
 
 #include "base/plane_codec.h"
 #include "base/stable_codec.h"
+#include "base/trailing_bytes.h"
 #include "base/varint.h"
 
 namespace dfamin {
@@ -43,7 +44,7 @@ Bytes decode_records(ByteSpan encoded, std::size_t max_size) {
     throw CorruptDataError("record count exceeds the expected one");
   Buffer<std::uint32_t> words(record_count * word_count);
   (is_compact ? decode_plane_blocks : decode_stable_blocks)(reader, word_count, words);
-  if (!reader.get_remaining().empty()) throw CorruptDataError("encoded records have trailing bytes");
+  reject_trailing_bytes(reader, "encoding of records");
   return std::move(words).reinterpret_as<std::byte>();
 }
 

@@ -3,16 +3,16 @@
 #include "automaton/stored_numbers.h"
 #include "base/format_version.h"
 #include "base/record_codec.h"
-#include "base/serialization.h"
+#include "base/trailing_bytes.h"
 
 namespace dfamin {
 namespace {
 
 /// Raise it with any change to the fields or to the meaning of what they name. A job that has a checkpoint of
 /// an unreadable version recomputes from its input.
-constexpr FormatVersion kCheckpointFormat{"checkpoint", 10};
+constexpr FormatVersion kCheckpointFormat{"checkpoint", 11, 10};
 
-/// Calls `visit` on every field but `id_width`, in the stored order.
+/// Calls `visit` on every field but `id_width` and the verified digests, in the stored order.
 void visit_fields(auto& checkpoint, auto visit) {
   const auto visit_each = [&](auto&... fields) { (visit(fields), ...); };
   auto& progress = checkpoint.progress;
@@ -35,8 +35,7 @@ void visit_fields(auto& checkpoint, auto visit) {
   auto& quotient = checkpoint.quotient;
   visit_each(quotient.output.shape, quotient.output.rows, quotient.state_map, quotient.lineage,
              quotient.search_depths, quotient.rules, quotient.records);
-  visit_each(checkpoint.output_chunk_count, checkpoint.verification_progress, checkpoint.digest,
-             checkpoint.row_index, checkpoint.state_map_index);
+  visit_each(checkpoint.output_chunk_count, checkpoint.verification_progress, checkpoint.digest);
 }
 
 void visit_rule(auto& rule, auto visit) {
@@ -84,6 +83,20 @@ void read_field(ByteReader& reader, Field& field, IdWidth width) {
   }
 }
 
+/// Version 10 ends with two empty datasets instead of the verified digests, so its job repeats those checks.
+void read_version_10_end(ByteReader& reader, Checkpoint& checkpoint) {
+  for (int index = 0; index < 2; ++index) read_dataset(reader, checkpoint.id_width);
+  Renumbering& renumbering = checkpoint.renumbering;
+  if (renumbering.stage < RenumberingStage::kVerified) return;
+  if (renumbering.stage == RenumberingStage::kRestored) {
+    checkpoint.quotient.output = std::exchange(renumbering.internal_output, {});
+    checkpoint.quotient.state_map = std::exchange(renumbering.internal_state_map, {});
+    renumbering.user_output_states.clear();
+  }
+  renumbering.stage = RenumberingStage::kSorted;
+  checkpoint.verification_progress.clear();  // Its segments may have been deleted.
+}
+
 }  // namespace
 
 std::vector<SegmentRef> list_dataset_segments(const Checkpoint& checkpoint) {
@@ -124,17 +137,26 @@ Bytes encode_checkpoint(const Checkpoint& checkpoint) {
   writer.write_value(kCheckpointFormat.current);
   writer.write_value<std::uint32_t>(checkpoint.id_width == IdWidth::k32 ? 32 : 64);
   visit_fields(checkpoint, [&](const auto& field) { write_field(writer, field, checkpoint.id_width); });
+  writer.write_value(checkpoint.renumbering.internal_digests);
+  writer.write_value(checkpoint.table_digests);
   return writer.take_bytes();
 }
 
 Checkpoint decode_checkpoint(ByteSpan encoded) {
   ByteReader reader(encoded);
-  kCheckpointFormat.require_readable(reader.read_value<std::uint32_t>());
+  const std::uint32_t version = kCheckpointFormat.require_readable(reader.read_value<std::uint32_t>());
   const auto id_bits = reader.read_value<std::uint32_t>();
   if (id_bits != 32 && id_bits != 64)
     throw CorruptDataError(fmt::format("checkpoint has id_bits {}, expected 32 or 64", id_bits));
   Checkpoint checkpoint{.id_width = id_bits == 32 ? IdWidth::k32 : IdWidth::k64};
   visit_fields(checkpoint, [&](auto& field) { read_field(reader, field, checkpoint.id_width); });
+  if (version == 10) {
+    read_version_10_end(reader, checkpoint);
+  } else {
+    checkpoint.renumbering.internal_digests = reader.read_value<QuotientDigests>();
+    checkpoint.table_digests = reader.read_value<TableDigests>();
+  }
+  reject_trailing_bytes(reader, "checkpoint");
   if (checkpoint.progress.phase > Phase::kDone) throw CorruptDataError("checkpoint has an invalid phase");
   return checkpoint;
 }

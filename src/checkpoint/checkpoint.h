@@ -101,11 +101,15 @@ struct Checkpoint {
   Quotient quotient;   ///< Filled in as the phases finish.
   std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.
   Bytes verification_progress;
-  std::uint64_t digest = 0;  ///< Of the verified output, in Phase::kDone.
-  Dataset row_index;         ///< In Phase::kDone, if the store is remote. See engine/result_index.h.
-  Dataset state_map_index;
-  StateNumber reachable_state_count = 0;  ///< In Phase::kDone. Not encoded: the job record keeps it.
-  std::uint64_t state_map_digest = 0;     ///< The sum over its verified pieces, in Phase::kDone. Not encoded.
+  TableDigests table_digests;  ///< Of a job of shard files, once the check of its grouping has passed.
+  std::uint64_t digest = 0;    ///< Of the verified output, in Phase::kDone.
+
+  // In Phase::kDone, and not encoded. See VerifiedResult.
+  StateNumber reachable_state_count = 0;
+  std::uint64_t state_map_digest = 0;
+  std::uint64_t verified_input_digest = 0;
+  Buffer<VerifiedPiece> row_pieces;  ///< Those that this rank has verified.
+  Buffer<VerifiedPiece> state_map_pieces;
 };
 
 /// Returns the segments of all its fields of type Dataset.

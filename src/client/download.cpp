@@ -72,11 +72,46 @@ std::optional<OutputWindows> fetch_output_windows(ApiClient& client, const JobRe
   return OutputWindows(result.shape, read_window_count(encoded.bytes));
 }
 
+bool has_status_field(const JobResult& result, const char* name) {
+  return result.status.contains(name) && !result.status.at(name).is_null();
+}
+
 /// Returns a count of the job's shard files, or 0 if it has none.
 std::uint64_t get_shard_field(const JobResult& result, const char* name) {
-  const auto field = result.status.find(name);
-  return field == result.status.end() || field->is_null() ? 0 : field->get<std::uint64_t>();
+  return has_status_field(result, name) ? result.status.at(name).get<std::uint64_t>() : 0;
 }
+
+/// Compares the pieces of the IDs or of the label table with the verifier's digests.
+class TableCheck {
+ public:
+  /// `count_field` and `digest_field` are those of the status. A result of release 0.5.0 has no digests.
+  TableCheck(const JobResult& result, const char* count_field, const char* digest_field)
+      : name_(fmt::format("{} of job {}", digest_field, result.name)),
+        item_count_(get_shard_field(result, count_field)) {
+    if (has_status_field(result, digest_field))
+      expected_digest_ = parse_digest(result.status.at(digest_field).get<std::string>());
+    if (item_count_ == 0) require_digest(name_, 0, expected_digest_);
+  }
+
+  /// `digest` is that of the decoded `piece`. The pieces ascend. If they are all, their sum is checked too.
+  void check_piece(const ResultPiece& piece, std::uint64_t digest) {
+    const StateNumber end_position = piece.first_state + piece.row_count;
+    if (end_position > item_count_)
+      throw CorruptDataError(
+          fmt::format("{}: a piece ends at {}, expected at most {}", name_, end_position, item_count_));
+    if (!expected_digest_) return;
+    require_digest(fmt::format("{}, piece at {}", name_, piece.first_state), digest, piece.digest);
+    digest_ += digest;
+    if ((checked_count_ += piece.row_count) == item_count_) require_digest(name_, digest_, expected_digest_);
+  }
+
+ private:
+  std::string name_;
+  std::uint64_t item_count_;
+  std::optional<std::uint64_t> expected_digest_;
+  std::uint64_t checked_count_ = 0;
+  std::uint64_t digest_ = 0;
+};
 
 /// A StateIdReader, for the states below `end_state`.
 class StateIdFetcher {
@@ -105,6 +140,7 @@ class StateIdFetcher {
     }
     first_state_ = pieces_.back().first_state;
     ids_ = decode_id_piece(pieces_.back());
+    check_.check_piece(pieces_.back(), digest_ids(first_state_, ids_));
     pieces_.pop_back();
     if (state - first_state_ >= ids_.size())
       throw CorruptDataError(fmt::format("the downloaded IDs lack state {}", state));
@@ -113,6 +149,7 @@ class StateIdFetcher {
   ApiClient& client_;
   const JobResult& result_;
   StateNumber end_state_;
+  TableCheck check_{result_, "id_count", "state_id_digest"};
   std::vector<ResultPiece> pieces_;  ///< The next one is the last.
   StateNumber first_state_ = 0;
   Buffer<UserId> ids_;
@@ -143,8 +180,11 @@ RuleTables fetch_rule_tables(ApiClient& client, const JobResult& result) {
   RuleTables tables = decode_job_tables(client.get_symbols(result.name, result.job_id)).rules;
   if (get_shard_field(result, "shard_count") == 0) return tables;
   LabelTable& table = tables.label_table.emplace();
+  TableCheck check(result, "label_count", "label_table_digest");
   fetch_pieces(client, result, ResultDataset::kLabelTable, {0, get_shard_field(result, "label_count")},
-               [&](const ResultPiece& piece) { decode_label_piece(piece, piece.first_state + 1, table); });
+               [&](const ResultPiece& piece) {
+                 check.check_piece(piece, decode_label_piece(piece, piece.first_state + 1, table));
+               });
   return tables;
 }
 
@@ -218,6 +258,10 @@ nlohmann::ordered_json describe_download(const JobResult& result, const Download
                                      "reachability", "minimality", "downloaded_rows"};
   if (get_shard_field(result, "shard_count") != 0) checks.emplace(checks.begin(), "shard_records");
   if (!options.state_map_path.empty()) checks.emplace_back("downloaded_state_map");
+  if (!options.state_map_path.empty() && has_status_field(result, "state_id_digest"))
+    checks.emplace_back("downloaded_state_ids");
+  if (!options.label_table_path.empty() && has_status_field(result, "label_table_digest"))
+    checks.emplace_back("downloaded_label_table");
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   report.update({{"first_state", range.first_state},

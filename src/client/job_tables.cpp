@@ -8,6 +8,7 @@
 #include "automaton/sha256.h"
 #include "automaton/zstd_frame.h"
 #include "base/base64.h"
+#include "base/trailing_bytes.h"
 
 namespace dfamin {
 namespace {
@@ -106,6 +107,7 @@ JobTables decode_job_tables(const JobSymbols& symbols) {
       if (const auto value = reader.read_value<std::uint32_t>(); value != kNoSymbol) symbol = value;
     }
   }
+  reject_trailing_bytes(reader, "the encoding of the job's tables");
   return tables;
 }
 

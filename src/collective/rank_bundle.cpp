@@ -1,6 +1,7 @@
 #include "collective/rank_bundle.h"
 
 #include "base/record_codec.h"
+#include "base/trailing_bytes.h"
 #include "net/wire_fields.h"
 
 namespace dfamin {
@@ -55,7 +56,7 @@ void decode_summaries(ByteSpan encoded, std::span<Summary> summaries) {
       if ((mask >> index & 1U) != 0) summary[index] = read_varint(reader);
     }
   }
-  if (!reader.get_remaining().empty()) throw CorruptDataError("encoded summaries have trailing bytes");
+  reject_trailing_bytes(reader, "encoding of summaries");
 }
 
 }  // namespace dfamin

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/serialization.h"
+#include "base/trailing_bytes.h"
 #include "net/wire_fields.h"
 
 namespace dfamin {
@@ -26,6 +27,7 @@ bool parse_reply(ByteSpan message, std::span<Bytes> replies) {
   if (outcome != Outcome::kAnswered)
     throw CorruptDataError(std::string(view_as_text(reader.get_remaining())));
   for (Bytes& reply : replies) reply = Bytes(read_sized_bytes(reader));
+  reject_trailing_bytes(reader, "reply to a remote call");
   return true;
 }
 
@@ -123,6 +125,7 @@ Bytes RemoteCalls::answer_request(ByteSpan message) const try {
     if (!reply) return {static_cast<std::byte>(Outcome::kNoHandler)};
     append_sized_bytes(replies, *reply);
   }
+  reject_trailing_bytes(reader, "remote call");
   return replies;
 } catch (const CorruptDataError& error) {
   Bytes reply{static_cast<std::byte>(Outcome::kInvalidRequest)};

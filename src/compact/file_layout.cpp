@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/serialization.h"
+#include "base/trailing_bytes.h"
 
 namespace dfamin::compact {
 namespace {
@@ -63,6 +64,7 @@ RuleTables decode_rule_tables(ByteSpan encoded, std::uint32_t symbol_count) {
       table.add_rule(rule.label, rule.rule_id);
     }
   }
+  reject_trailing_bytes(reader, "the section of rule tables");
   return tables;
 }
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "automaton/digest.h"
 #include "checkpoint/checkpoint.h"
 #include "checkpoint/progress_sink.h"
 #include "refine/options.h"
@@ -20,11 +21,20 @@ class RankEngine {
   /// Collective. The placement may differ between calls, and has the shape of the user's input. Continues
   /// from `checkpoint`; a new job has a checkpoint with only `input` and `input_checksum`, and any other has
   /// the IdWidth of this engine. Returns the checkpoint of Phase::kDone, which is not passed to `sink`: the
-  /// caller records completion. `checkpoint` and the result are used on rank 0 only. Throws VerificationError
-  /// on every rank, or the errors of the communicator and the store on some.
+  /// caller applies require_verified_input, and records completion. `checkpoint`, and the result but for its
+  /// pieces and its shape, are used on rank 0 only. Throws VerificationError on every rank, or the errors of
+  /// the communicator and the store on some.
   virtual Checkpoint run_epoch(const RankEnvironment& environment, Checkpoint checkpoint,
                                RefineOptions options, ProgressSink& sink) = 0;
 };
+
+/// Throws VerificationError unless the verifier has read an input of `shape` and `input_checksum` for the
+/// `result` of run_epoch. Neither may come from a checkpoint, which the engine can change.
+inline void require_verified_input(const Checkpoint& result, const Shape& shape,
+                                   std::uint64_t input_checksum) {
+  if (result.verified_input_digest != digest_shape(shape) + input_checksum)
+    throw VerificationError("the verified input has another shape or checksum than the job's input");
+}
 
 /// The functions of one IdWidth. Both widths give the same result and the same block numbers.
 struct EngineOperations {

@@ -52,6 +52,7 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
             if (is_root) result.checkpoint = std::move(checkpoint);
           },
           observer.stop_token);
+      require_verified_input(result.checkpoint, input.shape, input_checksum);
       return result;
     } catch (const VerificationError& error) {
       if (result.attempt == kMaxSeedCount) throw;

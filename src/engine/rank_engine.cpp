@@ -2,7 +2,6 @@
 #include "engine/engine.h"
 #include "engine/input_hash.h"
 #include "engine/renumbering.h"
-#include "engine/result_index_writer.h"
 #include "engine/run_count.h"
 #include "refine/refine.h"
 #include "verify/verify.h"
@@ -65,14 +64,16 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
                       ShardCache& cache) {
   checkpoint.id_width = kIdWidth;
   share_checkpoint(shard, checkpoint);
-  const VerifiedResult result =
+  VerifiedResult result =
       minimize_with_renumbering(shard, checkpoint, options, sink, cache, [&](const Shard& input_shard) {
         return minimize_input(input_shard, checkpoint, options, sink, cache);
       });
   checkpoint.digest = result.digest;
   checkpoint.state_map_digest = result.state_map_digest;
   checkpoint.reachable_state_count = result.reachable_state_count;
-  if (shard.profile.indexes_result) write_result_indexes(shard, result.pieces, checkpoint);
+  checkpoint.verified_input_digest = result.input_digest;
+  checkpoint.row_pieces = std::move(result.pieces.rows);
+  checkpoint.state_map_pieces = std::move(result.pieces.state_map);
   checkpoint.progress.phase = Phase::kDone;
   return checkpoint;
 }

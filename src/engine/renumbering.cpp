@@ -124,7 +124,7 @@ class RenumberingRun {
     Placement placement = shard_.placement;
     placement.set_start_state(checkpoint_.input.shape.start_state);
     ScratchRetentionStore store(store_);
-    minimize(Shard(shard_, store, placement));
+    record_internal_digests(minimize(Shard(shard_, store, placement)));
     commit_stage(RenumberingStage::kVerified);
   }
 
@@ -139,7 +139,11 @@ class RenumberingRun {
     commit_stage(RenumberingStage::kRestored);
   }
 
-  void check_copy() const { verify_copy(shard_, make_verification_task()); }
+  /// Turns the `result` of the copy into that of the user's input.
+  void check_copy(VerifiedResult& result) {
+    record_internal_digests(result);
+    result.input_digest = verify_copy(shard_, make_verification_task());
+  }
 
   VerifiedResult check_result() const {
     sink_.report_progress(checkpoint_.progress);
@@ -148,6 +152,10 @@ class RenumberingRun {
   }
 
  private:
+  void record_internal_digests(const VerifiedResult& result) {
+    renumbering_.internal_digests = {result.input_digest, result.digest, result.state_map_digest};
+  }
+
   /// Collective.
   const renumber::Context& get_context() {
     return context_ ? *context_ : context_.emplace(make_context(shard_, options_));
@@ -199,7 +207,7 @@ VerifiedResult minimize_with_renumbering(const Shard& shard, Checkpoint& checkpo
   if (stage == kUndecided) run.prepare_input(options.renumbering_mode, cache);
   if (stage == kSkipped || stage == kCopied) {
     VerifiedResult result = minimize(shard);
-    if (stage == kCopied) run.check_copy();
+    if (stage == kCopied) run.check_copy(result);
     return result;
   }
   if (stage == kSorted) run.minimize_internal_input(minimize);

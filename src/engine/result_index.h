@@ -7,6 +7,13 @@
 
 namespace dfamin {
 
+/// The rows, the state map or a table of a result.
+struct VerifiedDataset {
+  StateNumber item_count = 0;    ///< Equal on all ranks.
+  std::uint64_t digest = 0;      ///< The sum over the pieces that the verifier has accepted, on rank 0.
+  Buffer<VerifiedPiece> pieces;  ///< Of this rank.
+};
+
 /// Starts to store a segment with the ascending and adjacent `entries`, of which there is at least one.
 void add_index_piece(std::span<const VerifiedPiece> entries, DatasetWriter& writer);
 

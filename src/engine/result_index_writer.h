@@ -1,13 +1,13 @@
 #pragma once
 
-#include "checkpoint/checkpoint.h"
-#include "shard/shard.h"
-#include "verify/verify.h"
+#include "engine/result_index.h"
+#include "shard/rank_environment.h"
 
-namespace dfamin::inline DFAMIN_ID_NAMESPACE {
+namespace dfamin {
 
-/// Collective. Stores the indexes (result_index.h) of the `pieces` of all ranks, and enters them in rank 0's
-/// `checkpoint`.
-void write_result_indexes(const Shard& shard, const VerifiedPieces& pieces, Checkpoint& checkpoint);
+/// Collective. Stores an index of the pieces of all ranks for each of `datasets`, and returns those on rank
+/// 0.
+std::vector<Dataset> write_result_indexes(const RankEnvironment& environment,
+                                          std::span<const VerifiedDataset> datasets);
 
-}  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
+}  // namespace dfamin

@@ -49,14 +49,24 @@ std::uint64_t choose_table_size(const Context& context, const StateNumbering& nu
   return static_cast<std::uint64_t>(std::ceil(row_count / std::ceil(row_count / std::max(size, 1.0))));
 }
 
-/// Collective. Throws the `error` of the lowest rank that has one.
-[[noreturn]] void reject_input(const Context& context, const std::string& error) {
+Bytes encode_error(const TransitionError& error) {
+  ByteWriter writer;
+  writer.write_value(error.get_source_id());
+  writer.write_value(error.get_symbol());
+  writer.write_array(std::string_view(error.what()));
+  return writer.take_bytes();
+}
+
+/// Collective. Throws the encoded `error` of the lowest rank that has one.
+[[noreturn]] void reject_input(const Context& context, Bytes error) {
   Bytes message;
-  for (Bytes& candidate : context.communicator.gather_bytes(Bytes(view_as_bytes(error)))) {
+  for (Bytes& candidate : context.communicator.gather_bytes(std::move(error))) {
     if (message.empty()) message = std::move(candidate);
   }
-  throw InvalidInputError(
-      std::string(view_as_text(context.communicator.broadcast_bytes(std::move(message)))));
+  message = context.communicator.broadcast_bytes(std::move(message));
+  ByteReader reader(message);
+  throw TransitionError{reader.read_value<UserId>(), reader.read_value<std::uint32_t>(),
+                        reader.read_array<std::string>()};
 }
 
 /// Collective. Stores the rows as those of `shape`, and then sets its `start_state` and its `state_count`.
@@ -71,16 +81,16 @@ StoredRows store_rows(const Context& context, const StateNumbering& numbering, c
   for (StateRange rows;;) {
     rows = {rows.get_end_state(), std::min(table_size, row_count - rows.get_end_state())};
     context.report_step({"building rows", rows.first_state, row_count});
-    std::string error;
+    Bytes error;
     try {
       table.fill_rows(rows, pieces);
-    } catch (const InvalidInputError& exception) {
-      error = exception.what();
+    } catch (const TransitionError& exception) {
+      error = encode_error(exception);
     }
     Summary counters{row_count - rows.get_end_state(), error.size(),
                      table.has_missing_transition() ? 1U : 0U};
     Buffer<StateNumber> states = numbering.fetch_states(table.get_targets(), counters);
-    if (counters[kErrors] != 0) reject_input(context, error);
+    if (counters[kErrors] != 0) reject_input(context, std::move(error));
     has_dead_state |= counters[kIncompleteTables] != 0;
     // The placeholder is the start ID.
     shape.start_state = std::exchange(states[RowTable::kMissing], numbering.get_id_count());

@@ -3,6 +3,7 @@
 
 #include "automaton/input_segment.h"
 #include "engine/resources.h"
+#include "grouping/transition_error.h"
 #include "shard/rank_environment.h"
 #include "shardfile/stored_mapping.h"
 
@@ -17,7 +18,8 @@ struct GroupedInput {
 
 /// Collective. `shards.segments`, and the datasets and statistics of the result, are meaningful on rank 0
 /// only. The placement may have any shape. A rank uses about `batch_bytes` for a batch. Throws
-/// InvalidInputError on every rank for a conflict or a forbidden missing transition.
+/// TransitionError on every rank for a conflict or a forbidden missing transition, and InvalidInputError for
+/// too many IDs or rule sets.
 GroupedInput group_stored_shards(const RankEnvironment& environment, const StoredShards& shards,
                                  std::uint64_t batch_bytes);
 

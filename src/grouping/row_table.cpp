@@ -1,5 +1,7 @@
 #include "grouping/row_table.h"
 
+#include "grouping/transition_error.h"
+
 namespace dfamin::grouping {
 
 void RowTable::fill_rows(StateRange rows, std::span<const StoredPiece> pieces) {
@@ -17,8 +19,9 @@ void RowTable::fill_rows(StateRange rows, std::span<const StoredPiece> pieces) {
   }
   if (!has_missing_transition() || context_.shape.allows_missing_transitions) return;
   const std::size_t index = std::ranges::find(cells_, kMissing) - cells_.begin();
-  throw InvalidInputError(describe_missing_transition(get_source(index), index % context_.shape.symbol_count,
-                                                      /*missing_count=*/0));
+  const auto symbol = static_cast<std::uint32_t>(index % context_.shape.symbol_count);
+  throw TransitionError(get_source(index), symbol,
+                        describe_missing_transition(get_source(index), symbol, /*missing_count=*/0));
 }
 
 void RowTable::add_piece(const ShardPiece& piece) {
@@ -64,7 +67,8 @@ std::uint32_t RowTable::find_or_add_target(UserId id) {
 void RowTable::repeat_transition(std::size_t cell_index, std::uint32_t cell) {
   if (cells_[cell_index] != cell) {
     const auto symbol = static_cast<std::uint32_t>(cell_index % context_.shape.symbol_count);
-    throw InvalidInputError(
+    throw TransitionError(
+        get_source(cell_index), symbol,
         describe_conflict({get_source(cell_index), symbol, targets_[cell]}, targets_[cells_[cell_index]]));
   }
   if (repetition_counts_.empty()) repetition_counts_.assign(cells_.size(), 0);

@@ -15,7 +15,7 @@ class RowTable {
   RowTable(const Context& context, const StateNumbering& numbering)
       : context_(context), numbering_(numbering) {}
 
-  /// Replaces the content by the transitions of `rows` in `pieces`. Throws InvalidInputError for a conflict,
+  /// Replaces the content by the transitions of `rows` in `pieces`. Throws TransitionError for a conflict,
   /// or for a missing transition that the shape forbids.
   void fill_rows(StateRange rows, std::span<const StoredPiece> pieces);
 

@@ -46,6 +46,7 @@ Message decode_message(ByteSpan bytes) try {
   std::istringstream stream{std::string(view_as_text(bytes))};
   Message message;
   cereal::BinaryInputArchive{stream}(message);
+  if (stream.peek() != EOF) throw CorruptDataError("message has trailing bytes");
   return message;
 } catch (const cereal::Exception& error) {
   throw CorruptDataError(std::string("malformed message: ") + error.what());

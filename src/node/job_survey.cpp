@@ -2,69 +2,47 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "base/format_version.h"
-#include "engine/result_index.h"
 #include "job/records/job_table.h"
-#include "job/records/manifests.h"
-#include "job/records/paged_read.h"
-#include "job/records/part_table.h"
-#include "job/records/symbol_store.h"
-#include "job/transfer/receipt.h"
-#include "node/checkpoint_segments.h"
 
 namespace dfamin {
 namespace {
 
 struct UnreadableError : std::exception {};
 
-/// `value` is a SegmentRef, has one as its member `segment`, or is a range of such values.
-template <typename Value>
-void collect_segments(const Value& value, std::vector<SegmentRef>& segments) {
-  if constexpr (std::is_same_v<Value, SegmentRef>) {
-    if (value != SegmentRef()) segments.push_back(value);
-  } else if constexpr (std::ranges::range<Value>) {
-    for (const auto& element : value) collect_segments(element, segments);
-  } else {
-    collect_segments(value.segment, segments);
-  }
-}
-
 /// Surveys each segment that is read, and throws UnreadableError where a read would wait for its timeout.
 class SurveyingStore : public SegmentStore {
  public:
   explicit SurveyingStore(JobStore& store) : store_(store) {}
 
-  /// Surveys the segments that `values` name, each only once, and returns whether the new ones are readable.
-  bool add_segments(const auto&... values) {
-    std::vector<SegmentRef> segments;
-    (collect_segments(values, segments), ...);
-    std::erase_if(segments,
-                  [&](const SegmentRef& segment) { return !known_locators_.insert(segment.locator).second; });
-    if (segments.empty()) return true;
-    const SegmentSurvey added = store_.survey_segments(segments);
-    survey_ += added;
-    return added.get_readability() == Readability::kReadable && !added.has_undetermined_segment;
-  }
-
-  /// Returns the survey of the segments that `list_segments` reads or adds.
-  SegmentSurvey run_survey(const auto& list_segments) {
+  /// Returns the survey of those segments of `set` that no earlier set has. `is_listed` says whether it
+  /// could find them all.
+  SegmentSurvey survey_set(const SegmentSet& set, bool& is_listed) {
+    is_listed = false;
     try {
-      list_segments();
+      set.list_segments(*this, std::bind_front(&SurveyingStore::add_segments, this));
+      is_listed = true;
     } catch (const UnreadableError&) {
       // The survey has the reason.
     } catch (const AbortedError&) {
       throw;
     } catch (const std::exception& error) {
       spdlog::debug("cannot list the segments of a job: {}", error.what());
-      survey_ += {.has_undetermined_segment = true, .is_redundant = false};
+      // The job will discard a checkpoint of another version.
+      is_listed = dynamic_cast<const UnsupportedVersionError*>(&error) != nullptr &&
+                  set.role != SegmentRole::kIrreplaceable;
+      if (!is_listed) survey_ += {.has_undetermined_segment = true, .is_redundant = false};
     }
     return std::exchange(survey_, {});
   }
 
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
-    if (!add_segments(ranges)) throw UnreadableError();
+    std::vector<SegmentRef> segments(ranges.size());
+    std::ranges::transform(ranges, segments.begin(), &SegmentRange::segment);
+    add_segments(segments);
+    if (!std::ranges::all_of(segments,
+                             [&](const SegmentRef& segment) { return is_readable_.at(segment.locator); }))
+      throw UnreadableError();
     return store_.read_ranges(ranges);
   }
 
@@ -75,59 +53,37 @@ class SurveyingStore : public SegmentStore {
   bool is_remote() const override { return true; }
 
  private:
+  void add_segments(std::span<const SegmentRef> candidates) {
+    std::vector<SegmentRef> segments;
+    std::ranges::copy_if(candidates, std::back_inserter(segments), [&](const SegmentRef& segment) {
+      return is_readable_.try_emplace(segment.locator, true).second && segment != SegmentRef();
+    });
+    if (segments.empty()) return;
+    const SegmentSurvey added = store_.survey_segments(segments);
+    survey_ += added;
+    if (added.get_readability() == Readability::kReadable && !added.has_undetermined_segment) return;
+    for (const SegmentRef& segment : segments) is_readable_[segment.locator] = false;
+  }
+
   JobStore& store_;
   SegmentSurvey survey_;
-  std::set<decltype(SegmentRef::locator)> known_locators_;
+  /// Of each surveyed segment: whether all of its batch were readable.
+  std::map<decltype(SegmentRef::locator), bool> is_readable_;
 };
 
-void add_result(SurveyingStore& store, const ResultManifest& manifest) {
-  for (const Dataset* index : {&manifest.row_index, &manifest.state_map_index}) {
-    // One segment at a time, so that the coordinator's link stays available to a running job.
-    for (const DatasetSegment& segment : *index) {
-      std::vector<SegmentRange> ranges;
-      for (const VerifiedPiece& piece : read_result_index(store, {&segment, 1}))
-        ranges.push_back(piece.location.range);
-      store.add_segments(ranges);
-    }
-  }
-}
-
-/// Returns the segments of the saved receipts.
-std::vector<SegmentRef> read_unfinished_segments(EtcdClient& etcd, const Job& job) {
-  std::vector<SegmentRef> segments;
-  visit_records(etcd, JobKeys(job.name).receipt_prefix, [&](const nlohmann::json& batch) {
-    for (const SegmentReceipt& receipt : parse_saved_receipts(batch)) {
-      if (const auto stored = find_stored_segment(receipt, job.id, batch.at("part").get<PartRange>().shape))
-        segments.push_back(stored->extent.segment);
-    }
-    return true;
-  });
-  return segments;
-}
-
-void add_checkpoint(SurveyingStore& store, const SegmentRef& root) try {
-  store.add_segments(list_checkpoint_segments(store, root));
-} catch (const UnsupportedVersionError& error) {
-  spdlog::debug("the job will discard its checkpoint: {}", error.what());
-}
-
-std::vector<SegmentRef> read_checkpoint_roots(EtcdClient& etcd, const Job& job) {
-  const std::optional<Job> current = find_job(etcd, job.name);
-  if (!current || current->id != job.id || current->record.has_ended()) return {};
-  return list_checkpoint_roots(current->progress);
-}
-
 /// A checkpoint is deleted soon after the next commit, so it is looked up as late as possible.
-SegmentSurvey survey_checkpoints(EtcdClient& etcd, SurveyingStore& store, const Job& job) {
-  const std::vector<SegmentRef> roots = read_checkpoint_roots(etcd, job);
+SegmentSurvey survey_computed_sets(EtcdClient& etcd, SurveyingStore& store, const Job& job) {
+  const auto read_current_job = [&] {
+    const std::optional<Job> current = find_job(etcd, job.name);
+    return current && current->id == job.id ? *current : Job{};
+  };
+  const Job surveyed = read_current_job();
   SegmentSurvey survey;
-  for (const SegmentRef& root : roots) {
+  for (const SegmentSet& set : list_computed_sets(surveyed)) {
     bool is_listed = false;
-    survey += store.run_survey([&] {
-      add_checkpoint(store, root);
-      is_listed = true;
-    });
-    if (!is_listed && std::ranges::count(read_checkpoint_roots(etcd, job), root) == 0)
+    survey += store.survey_set(set, is_listed);
+    if (!is_listed &&
+        std::ranges::count(list_computed_sets(read_current_job()), set.root, &SegmentSet::root) == 0)
       survey.is_relocated = false;
   }
   return survey;
@@ -135,54 +91,23 @@ SegmentSurvey survey_checkpoints(EtcdClient& etcd, SurveyingStore& store, const 
 
 }  // namespace
 
-JobStage get_stage(const Job& job) {
-  if (job.record.state == JobState::kUploading) return JobStage::kUploading;
-  if (job.record.state == JobState::kComplete) return JobStage::kComplete;
-  return job.record.has_ended() ? JobStage::kAbandoned : JobStage::kSealed;
-}
-
 JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
                      const std::stop_token& stop_token) {
   const JobStage stage = get_stage(job);
   const auto job_store = node.storage.open_store(job.id);
   const std::stop_callback abort_on_stop(stop_token, [&] { job_store->abort_operations(); });
   SurveyingStore store(*job_store);
-  // A job of a release before 0.4.0 can get names after its seal.
-  const bool has_metadata_segments =
-      stage == JobStage::kUploading ||
-      (stage != JobStage::kAbandoned &&
-       (job.record.specification.has_metadata_segments || !job.record.records_symbol_names));
-  std::vector<PartRecord> parts;
-  SegmentSurvey survey = store.run_survey([&] {
-    if (has_metadata_segments) {
-      parts = read_part_records(node.etcd, job.name);
-      store.add_segments(read_symbol_segment(node.etcd, job.name));
-    }
-    if (stage == JobStage::kUploading) {
-      store.add_segments(read_part_segments(store, parts));
-    } else if (stage == JobStage::kSealed) {
-      const JobSpecification& input = job.record.specification;
-      store.add_segments(
-          read_input_manifest(store, input.has_shards() ? input.shards.records : input.initial_checkpoint)
-              .automaton.rows);
-    } else if (stage == JobStage::kComplete) {
-      add_result(store, read_result_manifest(store, job.record.result));
-      store.add_segments(list_grouped_segments(store, job.record));
-    }
-  });
-  const SegmentSurvey irreplaceable = survey;
-  if (data == SurveyedData::kAll)
-    survey += store.run_survey([&] {
-      std::vector<SegmentRange> member_lists(parts.size());
-      std::ranges::transform(parts, member_lists.begin(), &PartRecord::member_list);
-      store.add_segments(member_lists);
-    });
-  if (data == SurveyedData::kAll && stage == JobStage::kUploading)
-    survey += store.run_survey([&] { store.add_segments(read_unfinished_segments(node.etcd, job)); });
-  if (data == SurveyedData::kAll && stage == JobStage::kSealed) {
-    survey += store.run_survey([&] { store.add_segments(list_grouped_segments(store, job.record)); });
-    survey += survey_checkpoints(node.etcd, store, job);
+  SegmentSurvey survey;
+  SegmentSurvey irreplaceable;
+  for (const SegmentSet& set : list_retained_sets(node.etcd, job)) {
+    if (set.role != SegmentRole::kIrreplaceable && data == SurveyedData::kIrreplaceable) continue;
+    bool is_listed = false;
+    const SegmentSurvey added = store.survey_set(set, is_listed);
+    survey += added;
+    if (set.role == SegmentRole::kIrreplaceable) irreplaceable += added;
   }
+  if (data == SurveyedData::kAll && stage == JobStage::kSealed)
+    survey += survey_computed_sets(node.etcd, store, job);
   if (!survey.is_redundant || (data == SurveyedData::kAll && stage == JobStage::kSealed)) {
     // The segments of a job that has moved on may have been deleted.
     const std::optional<Job> current = find_job(node.etcd, job.name);

@@ -4,13 +4,9 @@
 #include <stop_token>
 
 #include "job/node_context.h"
+#include "node/job_segments.h"
 
 namespace dfamin {
-
-/// The set of a job's irreplaceable segments is replaced with each stage.
-enum class JobStage : std::uint8_t { kUnknown, kUploading, kSealed, kComplete, kAbandoned };
-
-JobStage get_stage(const Job& job);
 
 struct JobSurvey {
   JobStage stage = JobStage::kUnknown;  ///< Later than that of the argument if the job has moved on.
@@ -18,10 +14,8 @@ struct JobSurvey {
 };
 
 enum class SurveyedData : std::uint8_t {
-  kIrreplaceable,  ///< The symbol names, and the finished parts, the input or the result.
-  /// Also the checkpoints, grouped shard files, unfinished parts and member lists. Their lost segments are
-  /// ignored, since they are computed or uploaded again, or only serve comparisons.
-  kAll,
+  kIrreplaceable,  ///< See SegmentRole.
+  kAll,            ///< Lost segments of the other roles are ignored.
 };
 
 /// A job whose segments cannot be listed has an undetermined segment. Throws AbortedError after a stop

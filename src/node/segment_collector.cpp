@@ -87,6 +87,11 @@ void SegmentCollector::collect_if_due(const Job& job, Schedule& schedule) {
         collect_segments(job.name, std::array{Retention::kSave}, LogListing::kWithoutLog);
       schedule.latest_save_number = save_number;
     }
+  } catch (const LostSegmentError& error) {
+    spdlog::debug("job {} will compute a segment again: {}", job.name, error.what());
+    // Until then, its saves must still be collected.
+    schedule.revision = job.revision;
+    schedule.next_full_time = Clock::now() + kMinFullInterval;
   } catch (const std::exception& error) {
     spdlog::debug("cannot collect the unused segments of job {}: {}", job.name, error.what());
   }

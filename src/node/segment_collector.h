@@ -5,7 +5,7 @@
 
 #include "base/periodic_task.h"
 #include "job/publication/publication_client.h"
-#include "node/checkpoint_segments.h"
+#include "node/job_segments.h"
 
 namespace dfamin {
 

@@ -14,8 +14,6 @@ struct ExecutionProfile {
   bool compresses_segments = false;
   /// Checkpoints can be resumed from, so the engine logs its rounds and saves its progress.
   bool is_resumable = false;
-  /// The result gets the indexes through which clients download and check its ranges.
-  bool indexes_result = false;
   DigestFormula digest_formula = DigestFormula::kCurrent;
 };
 
@@ -28,7 +26,6 @@ inline ExecutionProfile get_cluster_profile(const Communicator& communicator,
   return {.shares_memory = communicator.has_shared_memory(),
           .compresses_segments = true,
           .is_resumable = true,
-          .indexes_result = true,
           .digest_formula = digest_formula};
 }
 

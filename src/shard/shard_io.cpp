@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/record_codec.h"
+#include "base/trailing_bytes.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -118,6 +119,7 @@ void collect_segments(const Shard& shard, std::span<DatasetWriter* const> writer
     ByteReader reader(message);
     for (Dataset* dataset : datasets)
       std::ranges::copy(reader.read_array<Dataset>(), std::back_inserter(*dataset));
+    reject_trailing_bytes(reader, "report of stored segments");
   }
 }
 

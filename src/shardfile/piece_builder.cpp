@@ -16,8 +16,8 @@ auto get_entry(const TransitionRecord& record) {
 
 }  // namespace
 
-std::uint64_t PieceBuilder::build_pieces(std::span<const TransitionRecord> records,
-                                         absl::FunctionRef<void(const ShardPiece&)> consume) {
+void PieceBuilder::build_pieces(std::span<const TransitionRecord> records, DuplicateCheck& duplicates,
+                                absl::FunctionRef<void(const ShardPiece&)> consume) {
   runs_.clear();
   for (std::uint32_t first = 0, end = 0; first < records.size(); first = end) {
     const UserId source = records[first].source_id;
@@ -30,7 +30,6 @@ std::uint64_t PieceBuilder::build_pieces(std::span<const TransitionRecord> recor
     return records.subspan(get_high(position), get_low(position));
   };
 
-  std::uint64_t duplicate_checksum = 0;
   clear_piece();
   for (std::size_t first = 0, end = 0; first < runs_.size(); first = end) {
     for (; end < runs_.size() && get_source(runs_[end]) == get_source(runs_[first]); ++end)
@@ -40,7 +39,7 @@ std::uint64_t PieceBuilder::build_pieces(std::span<const TransitionRecord> recor
         std::ranges::adjacent_find(group, std::greater_equal(), &TransitionRecord::symbol) != group.end()) {
       group_.clear();
       for (std::size_t index = first; index < end; ++index) group_.append(get_records(index));
-      duplicate_checksum += sort_group();
+      sort_group(duplicates);
       group = group_;
     }
     while (!(group = group.subspan(append_run(group))).empty()) {
@@ -49,22 +48,19 @@ std::uint64_t PieceBuilder::build_pieces(std::span<const TransitionRecord> recor
     }
   }
   if (!piece_.sources.empty()) consume(piece_);
-  return duplicate_checksum;
 }
 
-std::uint64_t PieceBuilder::sort_group() {
+void PieceBuilder::sort_group(DuplicateCheck& duplicates) {
   std::ranges::sort(group_, {}, get_entry);
-  std::uint64_t checksum = 0;
   std::size_t size = 1;
   for (const TransitionRecord& record : std::span(group_).subspan(1)) {
     if (get_entry(record) == get_entry(group_[size - 1])) {
-      checksum += checksum_records({&record, 1});
+      duplicates.add_duplicate(record);
     } else {
       group_[size++] = record;
     }
   }
   group_.resize(size);
-  return checksum;
 }
 
 std::size_t PieceBuilder::append_run(std::span<const TransitionRecord> records) {

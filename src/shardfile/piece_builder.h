@@ -3,21 +3,20 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/bits.h"
-#include "shardfile/shard_piece.h"
+#include "shardfile/duplicate_check.h"
 
 namespace dfamin {
 
 /// Groups records by source, and cuts them into pieces. It keeps its memory between calls.
 class PieceBuilder {
  public:
-  /// Passes the pieces of `records`, which are all matches or all transitions, to `consume`. Drops exact
-  /// duplicates, and returns their record checksum.
-  std::uint64_t build_pieces(std::span<const TransitionRecord> records,
-                             absl::FunctionRef<void(const ShardPiece&)> consume);
+  /// Passes the pieces of `records`, which are all matches or all transitions, to `consume`. Moves each exact
+  /// duplicate to `duplicates`, in ascending order, before it passes the piece that has the original.
+  void build_pieces(std::span<const TransitionRecord> records, DuplicateCheck& duplicates,
+                    absl::FunctionRef<void(const ShardPiece&)> consume);
 
  private:
-  /// Sorts `group_`, and returns the checksum of the duplicates that it removes.
-  std::uint64_t sort_group();
+  void sort_group(DuplicateCheck& duplicates);
   /// Appends a prefix of `records`, which have one source, and returns its length.
   std::size_t append_run(std::span<const TransitionRecord> records);
   void clear_piece();

@@ -9,6 +9,7 @@
 
 #include "base/format_version.h"
 #include "base/hash.h"
+#include "base/trailing_bytes.h"
 #include "shardfile/byte_planes.h"
 
 namespace dfamin {
@@ -150,7 +151,7 @@ void decode_shard_piece(ByteSpan encoded, std::uint32_t symbol_count, ShardPiece
     used_count += stored == 0 ? 1 : 0;
   }
   require(is_in_range && used_count == header.entry_count, "has a code out of range");
-  require(reader.get_remaining().empty(), "has trailing bytes");
+  reject_trailing_bytes(reader, "piece of shard records");
 }
 
 void slice_piece(const ShardPiece& piece, std::size_t first_index, std::size_t end_index, ShardPiece& slice) {

@@ -24,11 +24,14 @@ struct EncodedWindow {
 
 EncodedWindow encode_window(PieceBuilder& builder, Buffer<TransitionRecord> records) {
   EncodedWindow window;
-  window.duplicate_checksum = builder.build_pieces(records, [&](const ShardPiece& piece) {
+  DuplicateCheck duplicates;
+  builder.build_pieces(records, duplicates, [&](const ShardPiece& piece) {
+    duplicates.add_piece(piece);
     window.pieces.push_back(encode_shard_piece(piece));
     window.ids.add_ids(piece.sources);
     if (!piece.has_matches()) window.ids.add_ids(piece.targets);
   });
+  window.duplicate_checksum = duplicates.get_checksum();
   window.records = std::move(records);
   return window;
 }

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/hash.h"
+#include "base/trailing_bytes.h"
 #include "shardfile/byte_planes.h"
 
 namespace dfamin {
@@ -10,6 +12,10 @@ namespace {
 ByteReader open_piece(const Piece& piece) {
   if (piece.row_count > kMaxMappingPieceSize) throw CorruptDataError("piece of IDs or labels is too large");
   return ByteReader(piece.encoded.bytes);
+}
+
+std::uint64_t digest_item(std::uint64_t position, std::uint64_t value) {
+  return mix_bits(mix_bits(position + 1) + value);
 }
 
 }  // namespace
@@ -26,8 +32,15 @@ Buffer<UserId> decode_id_piece(const Piece& piece) {
   ByteReader reader = open_piece(piece);
   Buffer<UserId> ids;
   read_planes(reader, piece.row_count, ids);
+  reject_trailing_bytes(reader, "piece of IDs");
   std::partial_sum(ids.begin(), ids.end(), ids.begin());
   return ids;
+}
+
+std::uint64_t digest_ids(StateNumber first_state, std::span<const UserId> ids) {
+  std::uint64_t digest = 0;
+  for (StateNumber state = first_state; const UserId id : ids) digest += digest_item(state++, id);
+  return digest;
 }
 
 Bytes encode_label_piece(const LabelTable& table, Label first_label, std::size_t label_count) {
@@ -44,7 +57,7 @@ Bytes encode_label_piece(const LabelTable& table, Label first_label, std::size_t
   return writer.take_bytes();
 }
 
-void decode_label_piece(const Piece& piece, Label first_label, LabelTable& table) {
+std::uint64_t decode_label_piece(const Piece& piece, Label first_label, LabelTable& table) {
   ByteReader reader = open_piece(piece);
   Buffer<std::uint32_t> sizes;
   read_planes(reader, piece.row_count, sizes);
@@ -54,15 +67,21 @@ void decode_label_piece(const Piece& piece, Label first_label, LabelTable& table
     throw CorruptDataError("piece of labels is truncated");
   Buffer<RuleId> all_rules;
   read_planes(reader, rule_count, all_rules);
+  reject_trailing_bytes(reader, "piece of labels");
   std::span<const RuleId> remaining = all_rules;
+  std::uint64_t digest = 0;
   for (Label label = first_label; const std::uint32_t size : sizes) {
     const std::span rules = remaining.first(size);
     if (size == 0 || std::ranges::adjacent_find(rules, std::greater_equal()) != rules.end())
       throw CorruptDataError("a label has no rules, or they do not ascend");
-    for (const RuleId rule_id : rules) table.add_rule(label, rule_id);
+    for (const RuleId rule_id : rules) {
+      table.add_rule(label, rule_id);
+      digest += digest_item(piece.first_state + (label - first_label), rule_id);
+    }
     remaining = remaining.subspan(size);
     ++label;
   }
+  return digest;
 }
 
 }  // namespace dfamin

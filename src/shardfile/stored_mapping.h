@@ -38,10 +38,13 @@ inline constexpr std::size_t kMaxMappingPieceSize = 1 << 15;
 
 Bytes encode_id_piece(std::span<const UserId> ids);
 Buffer<UserId> decode_id_piece(const Piece& piece);
+/// The digest of the IDs is the sum of this over their pieces. It has one term for each ID.
+std::uint64_t digest_ids(StateNumber first_state, std::span<const UserId> ids);
 
 /// Requires that `table` has `label_count` labels from `first_label` on.
 Bytes encode_label_piece(const LabelTable& table, Label first_label, std::size_t label_count);
-/// Appends the labels of `piece`, each with ascending rules, to `table`, from `first_label` on.
-void decode_label_piece(const Piece& piece, Label first_label, LabelTable& table);
+/// Appends the labels of `piece`, each with ascending rules, to `table`, from `first_label` on. Returns
+/// their share of the digest of the label table, which has one term for each rule of each position.
+std::uint64_t decode_label_piece(const Piece& piece, Label first_label, LabelTable& table);
 
 }  // namespace dfamin

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "base/serialization.h"
+#include "base/trailing_bytes.h"
 
 namespace dfamin::storage {
 namespace {
@@ -55,6 +56,7 @@ Bytes Inventory::answer_request(NodeId peer, ByteSpan request) const {
     throw UnavailableError(fmt::format("placement version is {}, expected {}", version, placement_version_));
   }
   const auto digests = reader.read_array<std::vector<std::uint64_t>>();
+  reject_trailing_bytes(reader, "inventory request");
   Buffer<FragmentId> reply;
   for (const auto& group : list_shared_segments(peer)) {
     if (!std::ranges::binary_search(digests, compute_digest(group.second))) reply.append(group.second);

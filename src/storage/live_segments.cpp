@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/serialization.h"
+#include "base/trailing_bytes.h"
 
 namespace dfamin::storage {
 namespace {
@@ -22,6 +23,7 @@ LiveSegments::LiveSegments(ByteSpan encoded) {
   header_ = reader.read_value<Header>();
   omitted_stripes_ = reader.read_array<std::vector<std::uint64_t>>();
   entries_ = reader.read_array<std::vector<Entry>>();
+  reject_trailing_bytes(reader, "list of live segments");
   std::ranges::sort(entries_, {}, &Entry::segment_id);
 }
 

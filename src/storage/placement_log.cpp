@@ -9,6 +9,7 @@
 #include "base/format_version.h"
 #include "base/former_placement.h"
 #include "base/serialization.h"
+#include "base/trailing_bytes.h"
 #include "storage/slot_reassignment.h"
 
 namespace dfamin::storage {
@@ -69,6 +70,7 @@ PlacementLog::PlacementLog(std::string_view encoded, const FormerPlacementsByJob
   ByteReader reader(view_as_bytes(encoded));
   kFormat.require_readable(reader.read_value<std::uint32_t>());
   events_ = reader.read_array<std::vector<PlacementEvent>>();
+  reject_trailing_bytes(reader, kFormat.name);
   digest_ = XXH3_64bits(encoded.data(), encoded.size());
   advance_roster(roster_, events_, UINT32_MAX);
   for (const PlacementEvent& event : events_) {

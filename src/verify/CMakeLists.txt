@@ -1,1 +1,4 @@
-dfamin_add_id_module(LIBRARIES dfamin_shard dfamin_shardfile absl::flat_hash_map COMPILED_ONCE shards/record_hash.cpp)
+dfamin_add_id_module(
+  LIBRARIES dfamin_shard dfamin_shardfile absl::flat_hash_map
+  COMPILED_ONCE shards/record_hash.cpp shards/transition_check.cpp
+)

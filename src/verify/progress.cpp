@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "automaton/stored_numbers.h"
+#include "base/trailing_bytes.h"
 #include "verify/failure_propagation.h"
 #include "verify/kernels/distinct_keys.h"
 
@@ -82,6 +83,7 @@ CheckProgress::State CheckProgress::State::decode_state(ByteSpan encoded) {
   state.key = reader.read_array<MultisetKey>();
   state.input.unproved_states = read_dataset(reader, kIdWidth);
   state.signatures.key_segments = reader.read_array<std::vector<SegmentRef>>();
+  reject_trailing_bytes(reader, "progress of the verification");
   return state;
 }
 

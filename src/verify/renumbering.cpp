@@ -37,6 +37,9 @@ struct RenumberingTotals {
                           reachable_state_count + other.reachable_state_count,
                           std::min(min_window_count, other.min_window_count),
                           std::max(max_window_count, other.max_window_count)};
+    sum.internal_digests = {internal_digests.input + other.internal_digests.input,
+                            internal_digests.output + other.internal_digests.output,
+                            internal_digests.state_map + other.internal_digests.state_map};
     std::ranges::transform(rows, other.rows, sum.rows.begin(), std::plus());
     return sum;
   }
@@ -50,6 +53,7 @@ struct RenumberingTotals {
   std::uint32_t min_window_count = UINT32_MAX;
   std::uint32_t max_window_count = 0;
   std::array<MultisetHash, kAutomatonIndexes.size()> rows;  ///< All in the user's numbering.
+  QuotientDigests internal_digests;                         ///< Without the terms of the shapes.
 };
 
 std::uint64_t hash_location(AutomatonIndex automaton, const PieceLocation& piece) {
@@ -160,6 +164,11 @@ class RenumberingCheck {
     check_numbering(shard, ranges_[kUserOutput].get_shape(), state_map.values);
     totals_.reachable_state_count = state_map.values.size() - std::ranges::count(state_map.values, kNoState);
 
+    for (std::span<const StateId> remaining = output_states; const PieceLocation& piece : columns[2].pieces) {
+      totals_.internal_digests.state_map +=
+          digest_state_map(piece.first_state, remaining.first(piece.row_count));
+      remaining = remaining.subspan(piece.row_count);
+    }
     user_output_states_->map_states(output_states);
     hasher_.add_pairs(user_states, output_states, totals_.internal_state_map);
     Buffer<VerifiedPiece> pieces;
@@ -229,10 +238,26 @@ class RenumberingCheck {
       fail_check("renumbering: the input does not correspond to the internal one");
     if (totals.rows[kUserOutput] != totals.rows[kInternalOutput])
       fail_check("renumbering: the output does not correspond to the internal one");
+    compare_internal_digests(totals.internal_digests);
     return totals;
   }
 
  private:
+  /// Ties the internal datasets to those that verify_quotient has read, perhaps in another epoch.
+  void compare_internal_digests(const QuotientDigests& sums) const {
+    const auto compare_digest = [](const char* name, std::uint64_t actual, std::uint64_t expected) {
+      if (actual != expected)
+        fail_check("renumbering: the internal {} has digest {:016x}, but the verified one {:016x}", name,
+                   actual, expected);
+    };
+    const QuotientDigests& verified = task_.renumbering.internal_digests;
+    compare_digest("input", digest_shape(task_.internal_input.shape) + sums.input, verified.input);
+    if (user_output_states_ == nullptr) return;
+    compare_digest("output", digest_shape(ranges_[kInternalOutput].get_shape()) + sums.output,
+                   verified.output);
+    compare_digest("state map", sums.state_map, verified.state_map);
+  }
+
   /// A batch of internal rows then has at most about half of a rank's share of an automaton.
   static constexpr std::size_t kMinBatchCount = 8;
 
@@ -255,26 +280,28 @@ class RenumberingCheck {
     return tasks;
   }
 
-  /// Returns the checksum of a piece of kUserInput, the digest of one of kUserOutput, and otherwise 0.
+  /// Returns the checksum of a piece of an input, or the digest of one of an output, in its own numbering.
+  /// `row_states` and `patch_targets` are in the user's.
   std::uint64_t hash_piece(AutomatonIndex automaton, const PieceLocation& location, const PackedRows& rows,
-                           std::span<const StateId> row_states, std::span<const StateId> patch_targets) {
+                           std::span<const StateId> own_states, std::span<const StateId> row_states,
+                           std::span<const StateId> patch_targets) {
     std::uint64_t sum = 0;
     const RowWalk walk(rows);
     Buffer<LinearHash> hashes(rows.get_row_count());
-    if (automaton == kUserInput) {
-      sum = hash_and_checksum_rows(walk, row_states, patch_targets, hasher_.get_linear_hasher(), hashes);
+    if (automaton == kUserInput || automaton == kInternalInput) {
+      sum = hash_and_checksum_rows(walk, own_states, patch_targets, hasher_.get_linear_hasher(), hashes);
     } else {
       hash_rows(walk, patch_targets, hasher_.get_linear_hasher(), hashes);
+      sum = digest_piece(walk, ranges_[automaton].get_shape(), own_states, shard_.profile.digest_formula);
     }
     hasher_.add_rows(row_states, hashes, totals_.rows[automaton]);
-    if (automaton == kUserOutput)
-      sum = digest_piece(walk, ranges_[automaton].get_shape(), row_states, shard_.profile.digest_formula);
     totals_.piece_balance -= hash_location(automaton, location);
     return sum;
   }
 
   void hash_user_piece(AutomatonIndex automaton, const PieceLocation& location, const PackedRowSet& set) {
-    const std::uint64_t sum = hash_piece(automaton, location, set.rows, set.states, set.rows.patch_targets);
+    const std::uint64_t sum =
+        hash_piece(automaton, location, set.rows, set.states, set.states, set.rows.patch_targets);
     if (automaton == kUserInput) {
       totals_.input_checksum += sum;
       return;
@@ -303,8 +330,10 @@ class RenumberingCheck {
     for (std::span<const StateId> remaining = states; const TaskPiece* piece : pieces) {
       const std::size_t row_count = piece->location.row_count;
       const std::size_t patch_count = piece->rows->patch_targets.size();
-      hash_piece(automaton, piece->location, *piece->rows, remaining.first(row_count),
-                 remaining.subspan(row_count, patch_count));
+      (automaton == kInternalInput ? totals_.internal_digests.input : totals_.internal_digests.output) +=
+          hash_piece(automaton, piece->location, *piece->rows,
+                     list_states(piece->location.first_state, row_count), remaining.first(row_count),
+                     remaining.subspan(row_count, patch_count));
       remaining = remaining.subspan(row_count + patch_count);
     }
   }
@@ -323,13 +352,15 @@ class RenumberingCheck {
 }  // namespace
 }  // namespace verify
 
-void verify_copy(const Shard& shard, const RenumberingTask& task) {
+std::uint64_t verify_copy(const Shard& shard, const RenumberingTask& task) {
+  std::uint64_t input_digest = digest_shape(shard.shape);
   verify::run_with_failure_propagation(shard, [&](const Shard& checked_shard) {
     verify::RenumberingCheck check(checked_shard, task,
                                    std::array{&task.internal_input, &task.renumbering.user_input});
     check.add_rows();
-    check.compare_totals();
+    input_digest += check.compare_totals().input_checksum;
   });
+  return input_digest;
 }
 
 VerifiedResult verify_renumbering(const Shard& shard, const RenumberingTask& task,
@@ -351,6 +382,7 @@ VerifiedResult verify_renumbering(const Shard& shard, const RenumberingTask& tas
     result.digest = digest_shape(output.shape) + totals.output_digest;
     result.state_map_digest = totals.state_map_digest;
     result.reachable_state_count = totals.reachable_state_count;
+    result.input_digest = digest_shape(shard.shape) + totals.input_checksum;
   });
   return result;
 }

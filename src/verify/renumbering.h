@@ -15,10 +15,11 @@ struct RenumberingTask {
 };
 
 // Both functions are collective, and throw VerificationError on every rank if any check fails. `shard` has
-// the shape of the user's input.
+// the shape of the user's input. The internal datasets must have the Renumbering::internal_digests.
 
-/// For RenumberingStage::kCopied: checks that both inputs are the same automaton.
-void verify_copy(const Shard& shard, const RenumberingTask& task);
+/// For RenumberingStage::kCopied: checks that both inputs are the same automaton. Returns the
+/// VerifiedResult::input_digest of the user's.
+std::uint64_t verify_copy(const Shard& shard, const RenumberingTask& task);
 
 /// For RenumberingStage::kRestored: checks that `output` and `state_map` are the result of the user's input,
 /// given that verify_quotient has accepted the internal result.

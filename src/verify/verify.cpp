@@ -190,7 +190,7 @@ VerifiedResult run_checks(const Shard& shard, const VerificationTask& task, Byte
   shard.report_step({"comparing the signatures"});
   check_signatures(context, totals, *keys);
   return {digest_shape(output_shape) + totals.output_digest, totals.state_map_digest,
-          totals.reachable_state_count, std::move(pieces)};
+          totals.reachable_state_count, std::move(pieces), digest_shape(shard.shape) + totals.input.checksum};
 }
 
 }  // namespace

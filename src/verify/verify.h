@@ -59,6 +59,8 @@ struct VerifiedResult {
   std::uint64_t state_map_digest = 0;     ///< The sum over its pieces. Equal on all ranks.
   StateNumber reachable_state_count = 0;  ///< Of the input. Equal on all ranks.
   VerifiedPieces pieces;
+  /// digest_shape plus the transition checksum of the input that was read. Equal on all ranks.
+  std::uint64_t input_digest = 0;
 };
 
 /// Collective. If any check fails, throws VerificationError on every rank.

@@ -174,8 +174,11 @@ class RenumberingCheckTest : public testing::Test {
     try {
       run_in_process(rank_count, [&](Communicator& communicator) {
         const Shard shard(communicator, store, placement, profile);
-        if (checkpoint.renumbering.stage == RenumberingStage::kCopied) return verify_copy(shard, task);
-        verify_renumbering(shard, task, checkpoint.quotient.output, checkpoint.quotient.state_map);
+        if (checkpoint.renumbering.stage == RenumberingStage::kCopied) {
+          verify_copy(shard, task);
+        } else {
+          verify_renumbering(shard, task, checkpoint.quotient.output, checkpoint.quotient.state_map);
+        }
       });
     } catch (const VerificationError& error) {
       return error.what();
@@ -286,11 +289,57 @@ TEST_F(RenumberingCheckTest, RejectsWrongShapesAndLayouts) {
   EXPECT_THAT(verify_checkpoint(mutants[5]), HasSubstr("the stored input has checksum"));
 }
 
+TEST_F(RenumberingCheckTest, RejectsTheTranslationOfAnotherInternalResultThanTheVerifiedOne) {
+  Checkpoint mutant = correct;
+  for (StoredAutomaton* stored : {&mutant.renumbering.internal_output, &mutant.quotient.output}) {
+    Automaton output = load_automaton(store, *stored);
+    std::ranges::fill(output.rows.labels, 7);
+    *stored = store_automaton(store, output);
+  }
+  EXPECT_THAT(verify_checkpoint(mutant), HasSubstr("the internal output has digest"));
+  mutant = correct;
+  ++mutant.renumbering.internal_digests.state_map;
+  EXPECT_THAT(verify_checkpoint(mutant), HasSubstr("the internal state map has digest"));
+}
+
+TEST_F(RenumberingCheckTest, CheckpointOfVersion10RepeatsTheVerificationOfItsInternalResult) {
+  for (const RenumberingStage stage : {RenumberingStage::kVerified, RenumberingStage::kRestored}) {
+    SimulatedJob job(input, 3, /*seed=*/1);
+    const RefineOptions options{.renumbering_mode = RenumberingMode::kAlways};
+    job.schedule_stage_crash(stage);
+    ASSERT_FALSE(job.run_epoch(options));
+    ASSERT_EQ(job.get_checkpoint().renumbering.stage, stage);
+    Bytes encoded = encode_checkpoint(job.get_checkpoint());
+    encoded[0] = std::byte{10};
+    encoded.resize(encoded.size() - sizeof(QuotientDigests) - sizeof(TableDigests));
+    encoded.append(Bytes(2 * sizeof(std::uint64_t), std::byte{0}));
+    job.get_checkpoint() = decode_checkpoint(encoded);
+    ASSERT_TRUE(job.run_epoch(options));
+    EXPECT_EQ(job.get_checkpoint().digest, correct.digest);
+  }
+}
+
+TEST(RenumberingTest, ResultOfAnotherInputThanThatOfTheJobIsRejected) {
+  RandomEngine random(1);
+  const Automaton input = make_shallow_automaton(random, 100);
+  Automaton other = input;
+  ++other.rows.labels[0];
+  for (const RenumberingMode mode : {RenumberingMode::kAlways, RenumberingMode::kNever}) {
+    SimulatedJob job(input, 2, /*seed=*/1);
+    job.store_permuted_input(other);
+    job.get_checkpoint().input_checksum = checksum_rows(0, other.rows);
+    EXPECT_THAT([&] { job.run_epoch({.renumbering_mode = mode}); },
+                testing::ThrowsMessage<VerificationError>(HasSubstr("than the job's input")));
+  }
+}
+
 TEST_F(RenumberingCheckTest, RejectsAWrongCopy) {
   Checkpoint copy = correct;
   copy.renumbering.stage = RenumberingStage::kCopied;
   copy.renumbering.user_input.rows = store_in_permuted_pieces(store, input, random);
   copy.input = store_automaton(store, input);
+  EXPECT_THAT(verify_checkpoint(copy), HasSubstr("the internal input has digest"));
+  copy.renumbering.internal_digests.input = correct.verified_input_digest;
   EXPECT_EQ(verify_checkpoint(copy), "");
   mutate_rows(copy.input);
   EXPECT_THAT(verify_checkpoint(copy), HasSubstr("the input does not correspond"));

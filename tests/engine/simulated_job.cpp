@@ -57,7 +57,7 @@ SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_
       operations_(get_engine_operations(shape_, id_width)),
       engines_(rank_count) {
   checkpoint_.input = {input.shape, store_in_random_pieces(store_, input, random_)};
-  checkpoint_.input_checksum = checksum_rows(0, input.rows);
+  checkpoint_.input_checksum = input_checksum_ = checksum_rows(0, input.rows);
   std::ranges::generate(engines_, operations_.create_engine);
   for (Rank shard = 0; seed % 2 == 1 && shard < rank_count; ++shard)
     shard_shares_.push_back(1 + mix_bits(seed + shard) % kFullShare);
@@ -81,8 +81,7 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
   const ExecutionProfile profile{
       .shares_memory = has_shared_memory_,
       .compresses_segments = store_.is_remote(),
-      .is_resumable = operation_limit != 0 || reports_until_damage_ >= 0 || seed % 7 >= 2,
-      .indexes_result = store_.is_remote()};
+      .is_resumable = operation_limit != 0 || reports_until_damage_ >= 0 || seed % 7 >= 2};
   try {
     run_in_process(rank_shards.size(), [&](Communicator& inner) {
       const Rank rank = inner.get_rank();
@@ -97,6 +96,7 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
       Checkpoint result = engines_[rank_shards[rank]]->run_epoch(
           shard, rank == 0 ? checkpoint_ : Checkpoint{}, options, *this);
       if (rank != 0) return;
+      require_verified_input(result, shape_, input_checksum_);
       checkpoint_ = std::move(result);
       operation_count_ = communicator.get_operation_count();
     });
@@ -132,6 +132,9 @@ void SimulatedJob::commit_checkpoint(const Checkpoint& checkpoint) {
   store_.record_commit(checkpoint_);
   if (checkpoint.progress.phase == Phase::kRounds && checkpoint.progress.round == crash_round_)
     throw SimulatedCrash();
+  if (checkpoint.renumbering.stage != crash_stage_) return;
+  crash_stage_.reset();
+  throw SimulatedCrash();
 }
 
 Automaton SimulatedJob::load_output() { return load_automaton(store_, checkpoint_.quotient.output); }

@@ -31,6 +31,9 @@ class SimulatedJob final : private ProgressSink {
   /// Rank 0 crashes after each commit of this round, unless the rounds are over.
   void schedule_commit_crashes(std::uint32_t round) { crash_round_ = round; }
 
+  /// Rank 0 crashes once, after the commit of this stage.
+  void schedule_stage_crash(RenumberingStage stage) { crash_stage_ = stage; }
+
   void disable_checkpoint_timer() { has_checkpoint_timer_ = false; }
 
   /// Loses, restarts or brings back a random shard. The others keep their caches.
@@ -55,6 +58,7 @@ class SimulatedJob final : private ProgressSink {
   void commit_checkpoint(const Checkpoint& checkpoint) override;
 
   Shape shape_;
+  std::uint64_t input_checksum_ = 0;
   RandomEngine random_;
   CollectingStore store_;
   Checkpoint checkpoint_;
@@ -66,6 +70,7 @@ class SimulatedJob final : private ProgressSink {
   std::uint32_t scratch_error_count_ = 0;
   std::vector<MemoryShare> shard_shares_;
   std::optional<std::uint32_t> crash_round_;
+  std::optional<RenumberingStage> crash_stage_;
   bool has_checkpoint_timer_ = true;
   bool has_shared_memory_ = false;
   std::uint64_t operation_count_ = 0;

@@ -60,9 +60,9 @@ std::vector<Bytes> read_all_versions(const std::string& name) {
 
 std::uint32_t read_version(ByteSpan encoded) { return ByteReader(encoded).read_value<std::uint32_t>(); }
 
-/// Skips the version after that of a 32-bit sample, which has 64-bit state numbers.
+/// Skips the versions after that of a sample, which have 64-bit state numbers or further datasets.
 Bytes raise_version(Bytes encoded) {
-  encoded[0] = static_cast<std::byte>(read_version(encoded) + 2);
+  encoded[0] = static_cast<std::byte>(read_version(encoded) + 3);
   return encoded;
 }
 
@@ -111,6 +111,16 @@ TEST_F(GoldenTest, ResultManifest) {
   }
 }
 
+TEST_F(GoldenTest, ResultManifestWithTables) {
+  check_manifest("shard-result-manifest",
+                 write_result_manifest(store, {42, {}, {}, kDataset, {kDataset[1]}}));
+  for (const Bytes& golden : read_all_versions("shard-result-manifest")) {
+    const ResultManifest manifest = read_result_manifest(store, store_bytes(golden));
+    EXPECT_TRUE(copy_bytes(manifest.state_id_index) == copy_bytes(kDataset));
+    EXPECT_TRUE(copy_bytes(manifest.label_table_index) == copy_bytes(Dataset{kDataset[1]}));
+  }
+}
+
 TEST_F(GoldenTest, ShardPiece) {
   const ShardPiece expected{{7, UINT64_MAX}, {2, 3}, {0, 1, 0}, {4, 1}, {UserId{3} << 40, 7}};
   const Bytes encoded = encode_shard_piece(expected);
@@ -137,15 +147,18 @@ TEST_F(GoldenTest, ShardMapping) {
   EXPECT_TRUE(std::ranges::equal(decoded.find_rules(1), table.find_rules(1)));
 }
 
-/// The other versions of `name` are those of earlier engines, whose jobs recompute from their inputs.
+/// The versions of `name` before 10 are those of earlier engines, whose jobs recompute from their inputs.
 void check_checkpoint(const std::string& name, const Checkpoint& checkpoint) {
   const Bytes encoded = encode_checkpoint(checkpoint);
   expect_unchanged(name, read_version(encoded), encoded);
   EXPECT_TRUE(encode_checkpoint(decode_checkpoint(encoded)) == encoded);
   EXPECT_THROW(decode_checkpoint(raise_version(encoded)), NewerVersionError);
   for (const Bytes& golden : read_all_versions(name)) {
-    if (read_version(golden) == read_version(encoded)) continue;
-    EXPECT_THROW(decode_checkpoint(golden), UnsupportedVersionError);
+    if (read_version(golden) >= 10) {
+      EXPECT_TRUE(encode_checkpoint(decode_checkpoint(golden)) == encoded);
+    } else {
+      EXPECT_THROW(decode_checkpoint(golden), UnsupportedVersionError);
+    }
   }
 }
 

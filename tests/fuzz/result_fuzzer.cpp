@@ -15,14 +15,14 @@ void fuzz_index(ByteReader input) {
   constexpr Shape kShape{300, 2, 0};
   const Placement placement(kShape, /*rank_count=*/1);
   MemoryStore store;
-  Checkpoint checkpoint{.quotient = {.output = {kShape}}};
+  Dataset index;
   run_in_process(1, [&](Communicator& communicator) {
-    write_result_indexes(Shard(communicator, store, placement), {.rows = {{{0, 100}, 1}, {{100, 200}, 2}}},
-                         checkpoint);
+    const VerifiedDataset rows{kShape.state_count, 3, {{{0, 100}, 1}, {{100, 200}, 2}}};
+    index = write_result_indexes({communicator, store, placement}, {&rows, 1})[0];
   });
-  SegmentRef& segment = checkpoint.row_index.at(0).segment;
+  SegmentRef& segment = index.at(0).segment;
   segment = store_mutated_segment(input, store, segment);
-  read_result_index(store, checkpoint.row_index);
+  read_result_index(store, index);
 }
 
 /// Recomputes the checksum, so that the mutations reach the fields behind it.
@@ -35,7 +35,7 @@ void fuzz_response(ByteReader input) {
   const std::uint64_t checksum = XXH3_64bits(body.data(), body.size());
   std::memcpy(response.data(), &checksum, sizeof checksum);
 
-  StateId end_state = 0;
+  StateNumber end_state = 0;
   for (const ResultPiece& piece : decode_result_pieces(response)) {
     require_property(piece.first_state >= std::exchange(end_state, piece.first_state + piece.row_count));
     require_property(piece.first_state < end_state);

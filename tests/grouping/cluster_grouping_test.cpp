@@ -46,6 +46,7 @@ TEST(ClusterGroupingTest, AgreesWithOneMachineAndPassesTheCheck) {
     EXPECT_EQ(input.check_rows(grouped, 1 + random() % 4, 1024 << random() % 10,
                                seed % 3 == 0 ? IdWidth::k64 : IdWidth::k32),
               "");
+    EXPECT_EQ(input.table_digests.state_ids, digest_ids(0, input.get_reference().mapping.state_ids));
   }
 }
 
@@ -85,6 +86,28 @@ TEST(ClusterGroupingTest, NamesInvalidRecordsByTheirIds) {
     ShardInput missing({{1, 2, 5}, {}, {{5, 0, 70}, {70, 0, 900}}});
     EXPECT_THAT([&] { missing.group_records(rank_count, 1024); },
                 ThrowsMessage<InvalidInputError>(HasSubstr("state 900: transition on symbol 0 is missing")));
+  }
+}
+
+TEST(TransitionCheckTest, ConfirmsExactlyTheConflictsAndTheMissingTransitionsOfStates) {
+  // 1 is only the start, 2 only has a match, 3 is only a target, and 9 is a rule but no state.
+  ShardRecords records{{2, 3, 1}, {{2, 9}}, {{0, 0, 0}, {0, 1, 3}, {4, 0, 0}, {0, 1, 3}, {4, 0, UINT64_MAX}}};
+  for (const bool allows_missing_transitions : {false, true}) {
+    records.shape.allows_missing_transitions = allows_missing_transitions;
+    ShardInput input(records);
+    for (UserId id = 0; id < 10; ++id) {
+      for (std::uint32_t symbol = 0; symbol < 3; ++symbol) {
+        std::string expected;
+        if (id == 4 && symbol == 0) {
+          expected = describe_conflict({4, 0, UINT64_MAX}, 0);
+        } else if (id >= 1 && id <= 4 && symbol < 2 && !allows_missing_transitions) {
+          expected = describe_missing_transition(id, symbol, 0);
+        }
+        EXPECT_EQ(input.check_transition(id, symbol, 1 + id % 3), expected);
+      }
+    }
+    input.shards.segments.pop_back();
+    EXPECT_THROW(input.check_transition(4, 1, 2), VerificationError);
   }
 }
 

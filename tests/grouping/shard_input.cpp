@@ -5,6 +5,7 @@
 #include "shardfile/shard_writer.h"
 #include "tests/support/temporary_directory.h"
 #include "verify/shards/shard_check.h"
+#include "verify/shards/transition_check.h"
 
 namespace dfamin {
 namespace {
@@ -93,12 +94,24 @@ GroupedInput ShardInput::group_records(Rank rank_count, std::uint64_t batch_byte
   return result;
 }
 
+std::string ShardInput::check_transition(UserId source_id, std::uint32_t symbol, Rank rank_count) {
+  const Placement placement({1, 1}, rank_count);
+  std::string reason;
+  run_in_process(rank_count, [&](Communicator& communicator) {
+    const std::optional fault =
+        find_transition_fault({communicator, store, placement}, shards, source_id, symbol, 1024);
+    if (communicator.get_rank() == 0) reason = fault.value_or("");
+  });
+  return reason;
+}
+
 std::string ShardInput::check_rows(const GroupedInput& grouped, Rank rank_count, std::uint64_t batch_bytes,
                                    IdWidth width) try {
   const Placement placement(grouped.rows.automaton.shape, rank_count);
   run_in_process(rank_count, [&](Communicator& communicator) {
-    verify_shard_rows({communicator, store, placement}, {shards, grouped.rows, grouped.mapping, batch_bytes},
-                      width);
+    const TableDigests digests = verify_shard_rows(
+        {communicator, store, placement}, {shards, grouped.rows, grouped.mapping, batch_bytes}, width);
+    if (communicator.get_rank() == 0) table_digests = digests;
   });
   return {};
 } catch (const VerificationError& error) {

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "automaton/verified_digests.h"
 #include "base/memory_store.h"
 #include "grouping/cluster_grouping.h"
 #include "shardfile/grouping.h"
@@ -32,6 +33,10 @@ class ShardInput {
   std::string check_rows(const GroupedInput& grouped, Rank rank_count, std::uint64_t batch_bytes,
                          IdWidth width);
 
+  /// Returns the result of find_transition_fault, or an empty string.
+  std::string check_transition(UserId source_id, std::uint32_t symbol, Rank rank_count);
+
+  TableDigests table_digests;  ///< Of the latest check_rows that passed.
   MemoryStore store{/*is_remote=*/true};
   StoredShards shards;
 

@@ -4,7 +4,7 @@
 
 #include "base/memory_store.h"
 #include "job/records/epoch_fence.h"
-#include "node/checkpoint_segments.h"
+#include "node/job_segments.h"
 #include "refine/options.h"
 #include "tests/cluster/test_cluster.h"
 #include "tests/storage/storage_cluster.h"
@@ -122,9 +122,10 @@ TEST_F(CommitterTest, ReplacedEpochAndDelayedWriteChangeNothing) {
   EXPECT_EQ(update_job(get_etcd(0), current, update), UpdateOutcome::kProgressChanged);
   EXPECT_EQ(read_stored_job().progress.committed_round, 9);
 
-  committer.complete_job({.progress = {Phase::kDone, 12}, .digest = 42}, {});
+  committer.complete_job({.progress = {Phase::kDone, 12}, .digest = 42}, {.size = 7}, {});
   const Job job = wait_for_state(JobState::kComplete);
   EXPECT_EQ(job.record.digest, 42);
+  EXPECT_EQ(job.record.result.size, 7);
   EXPECT_EQ(job.progress.committed_round, 12);
 }
 
@@ -166,6 +167,18 @@ TEST_F(CommitterTest, FailedVerificationGetsSixNewAttemptsFromTheStart) {
   Committer last_committer = make_committer(start_epoch(job.record));
   last_committer.reject_result(VerificationError("missed merge"));
   EXPECT_THAT(wait_for_state(JobState::kFailed).record.reason, testing::HasSubstr("missed merge"));
+}
+
+TEST_F(CommitterTest, FaultsOfTheInputThatNoAttemptConfirmsCountAsFailedVerifications) {
+  Job job;
+  for (std::uint32_t attempt = 1; attempt <= kMaxSeedCount + 1; ++attempt) {
+    Committer committer = make_committer(start_epoch(job.record));
+    committer.suspect_input({InputFaultKind::kTransition, /*source_id=*/attempt}, "conflict");
+    job = wait_for_state(attempt <= kMaxSeedCount ? JobState::kQueued : JobState::kFailed);
+    ASSERT_EQ(job.record.specification.shards.suspected_fault.source_id, attempt);
+    EXPECT_EQ(job.record.rejection_count, attempt - 1);
+    EXPECT_FALSE(job.record.specification.shards.is_invalid);
+  }
 }
 
 TEST_F(CommitterTest, DiscardedCheckpointRestoresTheFirstSeedAndTheRetry) {

@@ -1,1 +1,1 @@
-dfamin_add_test(shardfile SOURCES grouping_test.cpp LIBRARIES dfamin_shardfile)
+dfamin_add_test(shardfile SOURCES grouping_test.cpp stored_pieces_test.cpp LIBRARIES dfamin_shardfile)

@@ -2,7 +2,7 @@
 
 #include "base/format_version.h"
 #include "base/hash.h"
-#include "base/serialization.h"
+#include "base/trailing_bytes.h"
 
 // A segment is the version, an array with a SegmentRange per slice, and the new slices. The range of a new
 // slice has an empty SegmentRef.
@@ -78,6 +78,7 @@ Bytes read_slices(SegmentStore& store, const SegmentRef& segment, std::vector<Se
   for (const SegmentRange& range : ranges) {
     encoded.append(is_new_slice(range) ? reader.read_bytes(range.size) : (old_slice++)->bytes);
   }
+  reject_trailing_bytes(reader, kSliceTableFormat.name);
   return encoded;
 }
 

@@ -29,4 +29,10 @@ class SliceWriter {
 Bytes read_slices(SegmentStore& store, const SegmentRef& segment,
                   std::vector<SegmentRef>* read_segments = nullptr);
 
+/// Returns `read()`, which decodes what an earlier epoch has stored. If that is corrupt, it is as good as
+/// lost, and the job can compute it again.
+auto read_computed_data(const auto& read) try { return read(); } catch (const CorruptDataError& error) {
+  throw LostSegmentError(error.what());
+}
+
 }  // namespace dfamin

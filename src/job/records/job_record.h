@@ -203,6 +203,10 @@ struct JobRecord {
   bool is_self_contained() const {
     return state == JobState::kQueued && started_at == 0 && !may_have_refusals;
   }
+  /// Of a sealed job. One of a release before 0.4.0 can get symbol names after its seal.
+  bool may_have_metadata_segments() const {
+    return specification.has_metadata_segments || !records_symbol_names;
+  }
   bool has_epoch() const { return !plan.participants.empty(); }
   std::uint64_t get_required_memory() const {
     return std::max(specification.memory_bytes, memory.required_bytes);

@@ -99,10 +99,14 @@ std::string describe_refused_input(const Job& job) {
 void add_shard_fields(const JobSpecification& specification, nlohmann::json& status) {
   const ShardSpecification& shards = specification.shards;
   const bool is_grouped = shards.mapping.size != 0;
-  status.update({{"shard_count", include_if(specification.has_shards(), shards.shape.shard_count)},
-                 {"id_count", include_if(is_grouped, shards.id_count)},
-                 {"label_count", include_if(is_grouped, shards.label_count)},
-                 {"has_invalid_input", shards.is_invalid}});
+  const bool has_digests = shards.table_digests != TableDigests{};
+  status.update(
+      {{"shard_count", include_if(specification.has_shards(), shards.shape.shard_count)},
+       {"id_count", include_if(is_grouped, shards.id_count)},
+       {"label_count", include_if(is_grouped, shards.label_count)},
+       {"state_id_digest", include_if(has_digests, format_digest(shards.table_digests.state_ids))},
+       {"label_table_digest", include_if(has_digests, format_digest(shards.table_digests.label_table))},
+       {"has_invalid_input", shards.is_invalid}});
   if (!specification.needs_grouping()) return;
   status["state_count"] = 0;
   if (!status.at("phase").is_null()) status["phase"] = kGroupingPhaseName;

@@ -14,13 +14,24 @@ struct InputManifest {
 /// The result of a complete job. Each index lists the verified pieces of a dataset: see
 /// engine/result_index.h.
 struct ResultManifest {
+  /// In the order of ResultDataset.
+  std::array<const Dataset*, 4> get_indexes() const {
+    return {&row_index, &state_map_index, &state_id_index, &label_table_index};
+  }
+  /// False for a job of parts, and for the shard files of release 0.5.0: only its StoredMapping has their
+  /// tables.
+  bool has_table_indexes() const { return !state_id_index.empty(); }
+
   std::uint64_t digest = 0;
   Dataset row_index;
   Dataset state_map_index;
+  Dataset state_id_index;
+  Dataset label_table_index;
 };
 
 // These return when the manifest is durable.
-SegmentRef write_input_manifest(SegmentStore& store, const InputManifest& manifest);
+SegmentRef write_input_manifest(SegmentStore& store, const InputManifest& manifest,
+                                Retention retention = Retention::kInput);
 SegmentRef write_result_manifest(SegmentStore& store, const ResultManifest& manifest);
 SegmentRef write_mapping_manifest(SegmentStore& store, const StoredMapping& mapping);
 

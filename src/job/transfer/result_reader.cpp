@@ -59,7 +59,8 @@ StateNumber count_items(const JobRecord& record, ResultDataset dataset) {
 /// The result index of one dataset, read on demand.
 class ResultReader::PieceIndex {
  public:
-  PieceIndex(SegmentRef manifest, ResultDataset dataset) : manifest_(manifest), dataset_(dataset) {}
+  PieceIndex(const JobRecord& record, ResultDataset dataset)
+      : manifest_(record.result), mapping_(record.specification.shards.mapping), dataset_(dataset) {}
 
   std::vector<VerifiedPiece> locate_pieces(SegmentStore& store, StateNumber first_state,
                                            StateNumber end_state) {
@@ -102,26 +103,27 @@ class ResultReader::PieceIndex {
     std::erase_if(*unread_segments_, is_needed);
   }
 
-  Dataset read_segment_list(SegmentStore& store) const {
-    if (is_in_mapping(dataset_)) {
-      StoredMapping mapping = read_mapping_manifest(store, manifest_);
-      return std::move(dataset_ == ResultDataset::kStateIds ? mapping.state_ids : mapping.label_table);
-    }
-    ResultManifest manifest = read_result_manifest(store, manifest_);
-    return std::move(dataset_ == ResultDataset::kRows ? manifest.row_index : manifest.state_map_index);
+  Dataset read_segment_list(SegmentStore& store) {
+    const ResultManifest manifest = read_result_manifest(store, manifest_);
+    has_index_ = !is_in_mapping(dataset_) || manifest.has_table_indexes();
+    if (has_index_) return *manifest.get_indexes().at(static_cast<std::size_t>(dataset_));
+    StoredMapping mapping = read_mapping_manifest(store, mapping_);
+    return std::move(dataset_ == ResultDataset::kStateIds ? mapping.state_ids : mapping.label_table);
   }
 
-  /// The segments of a mapping have consecutive pieces, and need no index.
+  /// Without an index, `segments` are those of the table itself, whose pieces get the digest 0.
   Buffer<VerifiedPiece> read_entries(SegmentStore& store, const Dataset& segments) const {
-    if (!is_in_mapping(dataset_)) return read_result_index(store, segments);
+    if (has_index_) return read_result_index(store, segments);
     Buffer<VerifiedPiece> entries;
     for (const PieceLocation& piece : read_piece_locations(store, segments)) entries.push_back({piece});
     return entries;
   }
 
   const SegmentRef manifest_;
+  const SegmentRef mapping_;
   const ResultDataset dataset_;
   std::mutex mutex_;  ///< Guards the members below.
+  bool has_index_ = true;
   Clock::time_point failure_time_;
   std::string failure_;
   std::optional<Dataset> unread_segments_;
@@ -181,9 +183,7 @@ std::shared_ptr<ResultReader::PieceIndex> ResultReader::open_index(const Job& jo
     if (entry.job_id == job.id && entry.dataset == dataset) return entry.index;
   }
   if (cache_.size() == kMaxCacheEntries) cache_.pop_front();
-  const SegmentRef manifest =
-      is_in_mapping(dataset) ? job.record.specification.shards.mapping : job.record.result;
-  cache_.push_back({job.id, dataset, std::make_shared<PieceIndex>(manifest, dataset)});
+  cache_.push_back({job.id, dataset, std::make_shared<PieceIndex>(job.record, dataset)});
   return cache_.back().index;
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/program_version.h"
 #include "engine/engine.h"
-#include "job/records/manifests.h"
 #include "refine/options.h"
 #include "storage/storage_service.h"
 
@@ -103,9 +102,11 @@ void Committer::report_usage(UsageSummary usage, std::uint64_t operation_count) 
   meter_.record_operation_count(operation_count, get_clock_seconds());
 }
 
-void Committer::complete_job(Checkpoint result, UsageSummary usage) {
+void Committer::complete_job(const Checkpoint& result, const SegmentRef& manifest, UsageSummary usage) {
   report_progress(result.progress);
   JobRecord record = epoch_record_;
+  record.result = manifest;
+  record.specification.shards.table_digests = result.table_digests;
   record.minimal_shape = result.quotient.output.shape;
   record.digest = result.digest;
   record.result_version = get_program_version();
@@ -114,11 +115,7 @@ void Committer::complete_job(Checkpoint result, UsageSummary usage) {
 
   const std::lock_guard lock(mutex_);
   set_usage(std::move(usage));
-  pending_.checkpoint =
-      std::make_shared<const Checkpoint>(Checkpoint{.progress = result.progress,
-                                                    .digest = result.digest,
-                                                    .row_index = std::move(result.row_index),
-                                                    .state_map_index = std::move(result.state_map_index)});
+  pending_.checkpoint.reset();
   pending_.final_record = std::move(record);
   task_.request_run();
 }
@@ -129,24 +126,33 @@ void Committer::complete_grouping(const JobSpecification& specification) {
   end_epoch(std::move(record));
 }
 
-void Committer::reject_input(const InvalidInputError& error) {
+void Committer::suspect_input(const InputFault& fault, const std::string& reason) {
+  JobRecord record = epoch_record_;
+  spdlog::info("event=input_suspected job={} attempt={} error=\"{}\"", name_, record.attempt, reason);
+  if (std::exchange(record.specification.shards.suspected_fault, fault).kind != InputFaultKind::kNone)
+    count_rejection(record, "the grouping has reported a fault that the records do not have");
+  end_attempt(std::move(record));
+}
+
+void Committer::reject_input(const std::string& reason) {
   JobRecord record = epoch_record_;
   record.specification.shards.is_invalid = true;
-  record.end_job(JobState::kFailed, error.what());
+  record.end_job(JobState::kFailed, reason);
   end_epoch(std::move(record));
 }
 
 void Committer::reject_result(const VerificationError& error) {
   JobRecord record = epoch_record_;
-  spdlog::critical("event=verification_failed job={} attempt={} error=\"{}\"", name_, record.attempt,
-                   error.what());
-  if (++record.rejection_count >= kMaxSeedCount) {
-    record.end_job(JobState::kFailed,
-                   fmt::format("verification failed in {} attempts: {}", kMaxSeedCount, error.what()));
-  } else {
-    record.specification.discard_grouping();  // It may be the cause.
-  }
+  count_rejection(record, error.what());
+  if (!record.has_ended()) record.specification.discard_grouping();  // It may be the cause.
   end_attempt(std::move(record));
+}
+
+void Committer::count_rejection(JobRecord& record, const std::string& reason) const {
+  spdlog::critical("event=verification_failed job={} attempt={} error=\"{}\"", name_, record.attempt, reason);
+  if (++record.rejection_count >= kMaxSeedCount)
+    record.end_job(JobState::kFailed,
+                   fmt::format("verification failed in {} attempts: {}", kMaxSeedCount, reason));
 }
 
 void Committer::discard_checkpoint(const UnsupportedVersionError& error) {
@@ -227,10 +233,7 @@ std::optional<SegmentRef> Committer::store_checkpoint(const Checkpoint& checkpoi
 void Committer::write_records(PendingWrite write) {
   if (write.checkpoint && write.checkpoint != stored_checkpoint_) {
     const Checkpoint& checkpoint = *write.checkpoint;
-    const std::optional<SegmentRef> segment =
-        write.final_record ? write_result_manifest(store_, {checkpoint.digest, checkpoint.row_index,
-                                                            checkpoint.state_map_index})
-                           : store_checkpoint(checkpoint);
+    const std::optional<SegmentRef> segment = store_checkpoint(checkpoint);
     stored_checkpoint_ = write.checkpoint;
     if (segment) {
       const Progress committed = checkpoint.progress;
@@ -248,7 +251,9 @@ void Committer::write_records(PendingWrite write) {
     if (epoch_record_.specification.needs_grouping())
       attribute_load_to_grouping(write.progress.phase_seconds);
   } else if (write.final_record && write.final_record->state == JobState::kComplete) {
-    write.final_record->result = write.progress.checkpoint;
+    write.progress.record_commit({write.final_record->result, write.progress.current.round, Phase::kDone},
+                                 job_.revision);
+    write.progress.committed_at = get_unix_time();
   }
   const UpdateOutcome outcome = update_job(etcd_, job_, {write.final_record, std::move(write.progress)});
   if (outcome == UpdateOutcome::kFenced) {

@@ -37,16 +37,20 @@ class Committer {
   /// `operation_count` is that of the epoch's collective operations so far.
   void report_usage(UsageSummary usage, std::uint64_t operation_count);
 
-  /// The only path to JobState::kComplete. `result` is the verified checkpoint that run_engine returned.
-  void complete_job(Checkpoint result, UsageSummary usage);
+  /// The only path to JobState::kComplete. `manifest` is what store_result has returned for `result`.
+  void complete_job(const Checkpoint& result, const SegmentRef& manifest, UsageSummary usage);
 
   /// Queues the job with the `specification` that the grouping of its shard files has given.
   void complete_grouping(const JobSpecification& specification);
 
-  /// Fails the job, because its shard files are no automaton.
-  void reject_input(const InvalidInputError& error);
+  /// Queues an attempt that checks the `fault` of the shard files, which `reason` describes. If this attempt
+  /// has refuted an earlier one, that counts as a failed verification.
+  void suspect_input(const InputFault& fault, const std::string& reason);
 
-  /// Queues an attempt with the next seed, or fails the job if this was its second rejection.
+  /// Fails the job, because this attempt has confirmed that its shard files are no automaton.
+  void reject_input(const std::string& reason);
+
+  /// Queues an attempt with the next seed, or fails the job if no seed is left.
   void reject_result(const VerificationError& error);
 
   /// Queues an attempt with the first seed, because the checkpoint is of an earlier version.
@@ -64,6 +68,7 @@ class Committer {
     std::optional<JobRecord> final_record;
   };
 
+  void count_rejection(JobRecord& record, const std::string& reason) const;
   void end_attempt(JobRecord record);
   /// Queues the job without a checkpoint, unless `record` has ended.
   void end_epoch(JobRecord record);

@@ -12,6 +12,7 @@
 #include "job/records/manifests.h"
 #include "job/scheduler/planning.h"
 #include "job/worker/input_hashing.h"
+#include "job/worker/result_storage.h"
 #include "job/worker/shard_input.h"
 
 namespace dfamin {
@@ -218,16 +219,21 @@ void EpochRun::run_rank(Rank local_index) {
   if (job_.record.plan.batch_bytes != 0) limit_batch_memory(job_.record.plan.batch_bytes, options);
   try {
     const JobThreadScope memory_scope;
-    if (job_.record.specification.needs_grouping()) return group_input(environment, *checkpoint);
+    if (job_.record.specification.needs_grouping()) {
+      return group_job_input(environment, job_.record, *checkpoint, *node_.membership.get_view(),
+                             is_root ? committer_.get() : nullptr);
+    }
+    std::vector<VerifiedDataset> tables;
     if (job_.record.specification.has_shards())
-      verify_job_input(environment, job_.record, *checkpoint, has_checkpoint_);
+      tables = verify_job_input(environment, job_.record, checkpoint->table_digests);
     hash_input_parts(node_, job_, *store_, communicator);
-    Checkpoint result =
+    const Checkpoint result =
         attempt_.engines[local_index]->run_epoch(environment, std::move(*checkpoint), options, sink);
+    const SegmentRef manifest = store_result(environment, node_.etcd, job_, result, tables);
     Buffer<WorkerUsage> usages;
     if (local_index == 0) usages.push_back(attempt_.usage_meter.get_usage(get_bytes_sent()));
     usages = gather_records<WorkerUsage>(communicator, usages);
-    if (is_root) committer_->complete_job(std::move(result), summarize_usage(usages));
+    if (is_root) committer_->complete_job(result, manifest, summarize_usage(usages));
   } catch (const VerificationError& error) {
     if (is_root) committer_->reject_result(error);
   } catch (const std::bad_alloc&) {
@@ -236,19 +242,6 @@ void EpochRun::run_rank(Rank local_index) {
   } catch (const ScratchError&) {
     attempt_.has_damaged_scratch = true;
     throw;
-  }
-}
-
-void EpochRun::group_input(const RankEnvironment& environment, const Checkpoint& input) {
-  const bool is_root = environment.communicator.get_rank() == 0;
-  try {
-    const JobSpecification grouped =
-        group_job_input(environment, job_.record, input, *node_.membership.get_view());
-    if (is_root) committer_->complete_grouping(grouped);
-  } catch (const UnsupportedVersionError&) {
-    throw;  // It concerns one rank, and not the input.
-  } catch (const InvalidInputError& error) {
-    if (is_root) committer_->reject_input(error);
   }
 }
 
@@ -264,14 +257,21 @@ std::optional<Checkpoint> EpochRun::start_committer() {
   }
   const SegmentRef checkpoint = job->progress.get_resume_checkpoint().segment;
   if (checkpoint.size == 0) {
-    InputManifest input = read_input_manifest(*store_, job->record.specification.initial_checkpoint);
-    return Checkpoint{.input = std::move(input.automaton), .input_checksum = input.checksum};
+    const JobSpecification& input = job->record.specification;
+    const auto read_rows = [&] {
+      return read_input_manifest(*store_, input.initial_checkpoint).automaton.rows;
+    };
+    return Checkpoint{
+        .input = {input.shape,
+                  is_uploaded(input.initial_checkpoint) ? read_rows() : read_computed_data(read_rows)},
+        .input_checksum = input.input_checksum};
   }
-  has_checkpoint_ = true;
   try {
-    const Bytes encoded = read_slices(*store_, checkpoint);
-    committer_->set_resumed_checkpoint(encoded);
-    Checkpoint resumed = decode_checkpoint(encoded);
+    Checkpoint resumed = read_computed_data([&] {
+      const Bytes encoded = read_slices(*store_, checkpoint);
+      committer_->set_resumed_checkpoint(encoded);
+      return decode_checkpoint(encoded);
+    });
     // A coordinator of an earlier release drops `id_width` from the record.
     if (resumed.id_width != job->record.specification.id_width)
       throw UnsupportedVersionError("checkpoint has another ID width than the job");

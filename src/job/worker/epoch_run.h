@@ -43,8 +43,6 @@ class EpochRun {
   std::uint64_t get_bytes_sent() const;
   void start_ranks(GroupRegistry& groups);
   void run_rank(Rank local_index);
-  /// The whole epoch of a job whose shard files are not yet grouped.
-  void group_input(const RankEnvironment& environment, const Checkpoint& input);
   /// Creates `committer_`, and returns the checkpoint from which the epoch resumes, or nothing if the
   /// job has to start a new attempt.
   std::optional<Checkpoint> start_committer();
@@ -65,7 +63,6 @@ class EpochRun {
   HealthProbe health_probe_;
   std::atomic<std::uint64_t> commit_count_ = 0;
   PausePoint pause_point_;
-  std::atomic<bool> has_checkpoint_ = false;  ///< Set by rank 0 if the epoch resumes from one.
 
   std::mutex
       mutex_;  ///< Guards `error_`, `rank_thread_ids_` and the pointer `committer_`, which only rank 0 sets.

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/trailing_bytes.h"
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
@@ -22,6 +24,7 @@ VoteHistory::VoteHistory(ByteSpan encoded) {
   ByteReader reader(encoded);
   ranking_ = reader.read_array<std::vector<std::uint32_t>>();
   rounds_ = reader.read_array<std::vector<RoundVotes>>();
+  reject_trailing_bytes(reader, "vote history");
 }
 
 Bytes VoteHistory::encode_history() const {

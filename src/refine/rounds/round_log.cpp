@@ -1,6 +1,7 @@
 #include "refine/rounds/round_log.h"
 
 #include "base/sort.h"
+#include "base/trailing_bytes.h"
 #include "refine/split/sections.h"
 #include "shard/range_reader.h"
 
@@ -244,6 +245,7 @@ void RoundLog::commit_cut(std::span<const Bytes> reports) {
     ByteReader reader(report);
     current.progress.numbering_digest += reader.read_value<std::uint64_t>();
     std::ranges::copy(reader.read_array<Buffer<LogSegment>>(), std::back_inserter(current.log));
+    reject_trailing_bytes(reader, "report of log segments");
   }
   cut.checkpoint.log = current.log;
   cut.checkpoint.log_indexes = current.log_indexes;

@@ -1,5 +1,6 @@
 #include "refine/rounds/tree_round.h"
 
+#include "base/trailing_bytes.h"
 #include "refine/split/sections.h"
 #include "refine/step_limit.h"
 
@@ -38,6 +39,7 @@ struct TreeRound::Requests {
       totals.max_rank_touched_count = std::max(totals.max_rank_touched_count, touched_count);
       read_section(reader, keys[source]);
       read_section(reader, states[source]);
+      reject_trailing_bytes(reader, "request of a round");
     }
   }
 
@@ -88,6 +90,7 @@ std::optional<RoundResult> TreeRound::split_blocks(const RoundKeys& keys, Piggyb
     piggyback.flags = narrow_cast(read_varint(reader));
     Outcome outcome{.totals = reader.read_value<RoundTotals>()};
     outcome.for_each_array([&](auto& array) { read_section(reader, array); });
+    reject_trailing_bytes(reader, "outcome of a round");
     if (!outcome.remainder_moves.empty()) list_remainders(keys, outcome);
     PendingMessages pending = apply_outcome(outcome);
     cached_next_block_ = rounds_.get_next_block().add_offset(outcome.totals.new_block_count);

@@ -1,6 +1,7 @@
 // One exchange that delivers records of several types.
 #pragma once
 
+#include "base/trailing_bytes.h"
 #include "refine/split/dictionary_codec.h"
 #include "refine/split/sections.h"
 #include "shard/shard.h"
@@ -55,6 +56,7 @@ std::vector<Summary> exchange_mixed_records(const Shard& shard, const Summary& s
     const Bytes message = std::move(delivery.messages[rank]);
     ByteReader reader(message);
     if (!message.empty()) (detail::read_records(reader, outboxes[rank], is_compressed), ...);
+    reject_trailing_bytes(reader, "message of an exchange");
   }
   return std::move(delivery.summaries);
 }

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/trailing_bytes.h"
 #include "base/varint.h"
 #include "shard/distributed_array.h"
 #include "verify/failure_propagation.h"
@@ -52,7 +53,9 @@ std::pair<Envelope, Message> read_message(ByteSpan bytes) {
     const ByteSpan stored = reader.read_bytes(sizes[index]);
     message[index].bytes = is_encoded && !stored.empty() ? decode_records(stored) : Bytes(stored);
   }
-  return {Envelope{is_encoded, reader.read_value<std::uint64_t>()}, std::move(message)};
+  const Envelope envelope{is_encoded, reader.read_value<std::uint64_t>()};
+  reject_trailing_bytes(reader, "message of a lookup");
+  return {envelope, std::move(message)};
 }
 
 }  // namespace

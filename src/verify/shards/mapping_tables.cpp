@@ -13,16 +13,19 @@ void visit_table_pieces(const Shard& shard, std::span<const PieceLocation> piece
   }
 }
 
-Buffer<UserId> read_ids(const Shard& shard, std::span<const PieceLocation> pieces) {
+Buffer<UserId> read_ids(const Shard& shard, std::span<const PieceLocation> pieces, std::uint64_t& digest) {
   Buffer<UserId> ids;
-  visit_table_pieces(shard, pieces, [&](const Piece& piece) { ids.append(decode_id_piece(piece)); });
+  visit_table_pieces(shard, pieces, [&](const Piece& piece) {
+    ids.append(decode_id_piece(piece));
+    digest += digest_ids(piece.first_state, std::span(ids).last(piece.row_count));
+  });
   return ids;
 }
 
-LabelTable read_sets(const Shard& shard, std::span<const PieceLocation> pieces) {
+LabelTable read_sets(const Shard& shard, std::span<const PieceLocation> pieces, std::uint64_t& digest) {
   LabelTable sets;
   visit_table_pieces(shard, pieces, [&](const Piece& piece) {
-    decode_label_piece(piece, narrow_cast(sets.get_labels().size() + 1), sets);
+    digest += decode_label_piece(piece, narrow_cast(sets.get_labels().size() + 1), sets);
   });
   return sets;
 }
@@ -30,7 +33,7 @@ LabelTable read_sets(const Shard& shard, std::span<const PieceLocation> pieces) 
 }  // namespace
 
 IdTable::IdTable(const Shard& shard, std::span<const PieceLocation> pieces, std::uint64_t id_count)
-    : ids_(read_ids(shard, pieces)),
+    : ids_(read_ids(shard, pieces, digest_)),
       uses_(ids_.size(), 0),
       table_(
           shard, pieces, id_count,
@@ -55,7 +58,7 @@ void IdTable::check_uses() const {
 
 RuleSetTable::RuleSetTable(const Shard& shard, std::span<const PieceLocation> pieces,
                            std::uint64_t label_count, RecordHasher& hasher)
-    : sets_(read_sets(shard, pieces)),
+    : sets_(read_sets(shard, pieces, digest_)),
       hashes_(sets_.get_labels().size(), {}),
       is_used_(hashes_.size()),
       table_(

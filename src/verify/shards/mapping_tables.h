@@ -24,7 +24,11 @@ class IdTable {
   /// Checks that each ID has one row, and is the start or in a record.
   void check_uses() const;
 
+  /// Of this rank's pieces.
+  std::uint64_t get_digest() const { return digest_; }
+
  private:
+  std::uint64_t digest_ = 0;
   Buffer<UserId> ids_;
   Buffer<std::uint8_t> uses_;
   SortedTable table_;
@@ -45,11 +49,15 @@ class RuleSetTable {
   /// Checks that each set has been requested.
   void check_uses() const;
 
+  /// Of this rank's pieces.
+  std::uint64_t get_digest() const { return digest_; }
+
  private:
   std::span<const RuleId> get_rules(std::size_t index) const {
     return sets_.find_rules(narrow_cast(index + 1));
   }
 
+  std::uint64_t digest_ = 0;
   LabelTable sets_;
   Buffer<RecordHash> hashes_;
   std::vector<bool> is_used_;

@@ -78,7 +78,7 @@ void check_start(const Shard& shard, const ShardCheckTask& task, IdTable& ids) {
   }
 }
 
-void run_checks(const Shard& shard, const ShardCheckTask& task) {
+TableDigests run_checks(const Shard& shard, const ShardCheckTask& task) {
   check_shape(shard, task);
   const StoredMapping& mapping = task.mapping;
   RecordHasher hasher(shard.communicator);
@@ -107,14 +107,17 @@ void run_checks(const Shard& shard, const ShardCheckTask& task) {
     fail_check("the grouped rows have checksum {:016x}, expected {:016x}", rows.checksum, task.rows.checksum);
   if (rows.hash != record_hash)
     fail_check("the grouped rows stand for other records than those of the shards");
+  return all_reduce_value(shard.communicator, TableDigests{ids.get_digest(), sets.get_digest()});
 }
 
 }  // namespace
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
 
 template <>
-void dfamin::verify_shard_rows<dfamin::kIdWidth>(const RankEnvironment& environment,
-                                                 const ShardCheckTask& task) {
-  verify::run_with_failure_propagation(Shard(environment),
-                                       [&](const Shard& shard) { verify::run_checks(shard, task); });
+dfamin::TableDigests dfamin::verify_shard_rows<dfamin::kIdWidth>(const RankEnvironment& environment,
+                                                                 const ShardCheckTask& task) {
+  TableDigests digests;
+  verify::run_with_failure_propagation(
+      Shard(environment), [&](const Shard& shard) { digests = verify::run_checks(shard, task); });
+  return digests;
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "automaton/input_segment.h"
+#include "automaton/verified_digests.h"
 #include "shard/rank_environment.h"
 #include "shardfile/stored_mapping.h"
 
@@ -17,18 +18,19 @@ struct ShardCheckTask {
   std::uint64_t batch_bytes = 0;
 };
 
-/// Collective. Throws VerificationError on every rank if any check fails. The placement has the shape of the
-/// rows.
+/// Collective. Returns the digests of the IDs and the label table that it has accepted. Throws
+/// VerificationError on every rank if any check fails. The placement has the shape of the rows.
 template <IdWidth>
-void verify_shard_rows(const RankEnvironment& environment, const ShardCheckTask& task);
+TableDigests verify_shard_rows(const RankEnvironment& environment, const ShardCheckTask& task);
 template <>
-void verify_shard_rows<IdWidth::k32>(const RankEnvironment& environment, const ShardCheckTask& task);
+TableDigests verify_shard_rows<IdWidth::k32>(const RankEnvironment& environment, const ShardCheckTask& task);
 template <>
-void verify_shard_rows<IdWidth::k64>(const RankEnvironment& environment, const ShardCheckTask& task);
+TableDigests verify_shard_rows<IdWidth::k64>(const RankEnvironment& environment, const ShardCheckTask& task);
 
-inline void verify_shard_rows(const RankEnvironment& environment, const ShardCheckTask& task, IdWidth width) {
-  (width == IdWidth::k32 ? verify_shard_rows<IdWidth::k32> : verify_shard_rows<IdWidth::k64>)(environment,
-                                                                                              task);
+inline TableDigests verify_shard_rows(const RankEnvironment& environment, const ShardCheckTask& task,
+                                      IdWidth width) {
+  return (width == IdWidth::k32 ? verify_shard_rows<IdWidth::k32>
+                                : verify_shard_rows<IdWidth::k64>)(environment, task);
 }
 
 }  // namespace dfamin

@@ -154,6 +154,17 @@ def test_job_groups_its_shard_files_again_if_their_rows_are_lost(start_cluster, 
         assert (tmp_path / f"job.{suffix}").read_bytes() == (tmp_path / f"local.{suffix}").read_bytes()
 
 
+def test_wait_ends_for_a_job_whose_estimate_has_outgrown_the_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    cluster.run("generate", "random", "--states", 1_000_000, "--symbols", 2, "-o", tmp_path / "input.dfa")
+    with JobPause("large") as pause:
+        cluster.run("submit", "large", tmp_path / "input.dfa")
+        pause.wait_until_reached(cluster)
+        restart_with_setting(cluster, "memory_limit_mib", 128)
+    status = cluster.run_json("wait", "large", exit_code=1)
+    assert status["exceeds_cluster_memory"] and "does not fit" in status["reason"]
+
+
 def test_status_and_wait_name_the_missing_quorum(start_cluster, small_input):
     cluster = start_cluster(3)
     status = cluster.run_json("submit", "small", small_input, "--wait")
@@ -236,7 +247,7 @@ def test_stalled_job_is_queued_when_it_waits_only_for_another(start_cluster, tmp
     wait_for_status(cluster, "large", lambda job: job["state"] == "stalled")
     submit_chain("small", 600_000)
     wait_for_status(cluster, "small", lambda job: job["state"] == "running")
-    assert "waiting for nodes" in cluster.run_json("status", "large")["reason"]
+    assert "does not fit" in cluster.run_json("status", "large")["reason"]
 
     restart_with_setting(cluster, "memory_limit_mib", 1024)
     status = wait_for_status(cluster, "large", lambda job: job["state"] != "stalled")

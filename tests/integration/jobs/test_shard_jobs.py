@@ -115,7 +115,7 @@ def test_invalid_records_fail_the_job_by_their_ids(cluster, job_name, tmp_path, 
     write_shards(tmp_path / "input", records, 2, random.Random(0))
     assert message in cluster.run("submit", job_name, "input", "--workers", 2, "--wait", exit_code=2).stderr
     status = cluster.run_json("status", job_name)
-    assert (status["state"], status["has_invalid_input"], status["attempt"]) == ("failed", True, 1)
+    assert (status["state"], status["has_invalid_input"], status["attempt"]) == ("failed", True, 2)
 
 
 def test_upload_resumes_after_a_truncated_stream(cluster, job_name, tmp_path):
@@ -167,17 +167,20 @@ def test_job_survives_a_killed_worker_in_each_step(start_cluster, job_name, tmp_
 
 @pytest.mark.compute_bound
 def test_wrong_grouping_is_rejected_and_repeated(start_cluster, job_name, tmp_path, monkeypatch):
-    mutant = Mutant("swapped_targets", "grouping/cluster_grouping.cpp", "if (rows.row_count > 0) writer.add",
-                    "static std::atomic<bool> has_run; "
-                    "if (!has_run.exchange(true)) std::swap(states[1], states[2]);",
-                    "stand for other records")
-    monkeypatch.setattr(local_cluster, "BINARY", build_mutant_binary([mutant], tmp_path))
-    monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
-    cluster = start_cluster(1)
+    once = "static std::atomic<bool> has_run; if (!has_run.exchange(true)) "
+    mutants = [
+        Mutant("swapped_targets", "grouping/cluster_grouping.cpp", "if (rows.row_count > 0) writer.add",
+               once + "std::swap(states[1], states[2]);", "stand for other records"),
+        Mutant("erased_cell", "grouping/row_table.cpp", "if (!has_missing_transition() ||",
+               once + "cells_[0] = kMissing, --distinct_count_;", "transition on symbol 0 is missing")]
+    monkeypatch.setattr(local_cluster, "BINARY", build_mutant_binary(mutants, tmp_path))
     records, _ = write_random_shards(tmp_path / "input", 6, 1000, 0)
-    assert cluster.run_json("submit", job_name, "input", "--wait")["attempt"] == 2
-    assert mutant.expected_error in (cluster.directory / "node-0/node.log").read_text()
-    check_download(cluster, job_name, tmp_path, records)
+    for mutant in mutants:
+        monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
+        cluster = start_cluster(1)
+        assert cluster.run_json("submit", job_name, "input", "--wait")["attempt"] == 2
+        assert mutant.expected_error in (cluster.directory / "node-0/node.log").read_text()
+        check_download(cluster, job_name, tmp_path, records)
 
 
 def test_estimate_scales_a_sample_of_the_files(dfamin, tmp_path):
