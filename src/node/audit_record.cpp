@@ -8,13 +8,15 @@ namespace dfamin {
 
 static_assert(std::string_view(kAuditKey).starts_with(kMirroredPrefix));
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnreadableJob, job_id, data, readability, pack_problem)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnreadableJob, job_id, data, readability, pack_problem,
+                                                is_upload)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AuditRecord, fault_digest, unreadable_jobs, degraded_jobs,
                                                 awaited_nodes)
 
 Readability AuditRecord::get_readability(const Job& job) const {
   const auto entry = std::ranges::find(unreadable_jobs, job.id, &UnreadableJob::job_id);
   if (entry == unreadable_jobs.end()) return Readability::kReadable;
+  if (entry->is_upload && job.record.state != JobState::kUploading) return Readability::kReadable;
   const bool is_needed =
       entry->data == Retention::kResult ? job.record.state == JobState::kComplete : !job.record.has_ended();
   return is_needed ? entry->readability : Readability::kReadable;
@@ -62,7 +64,8 @@ std::string AuditRecord::explain_readability(const Job& job) const {
   std::string problem =
       entry.pack_problem.empty() ? "unreadable without nodes that are down; start them" : entry.pack_problem;
   if (entry.readability == Readability::kLost)
-    problem = "lost, because too many disks failed; delete the job and submit it again";
+    problem = fmt::format("lost, because too many disks failed; {}",
+                          entry.is_upload ? "repeat the upload" : "delete the job and submit it again");
   return fmt::format("some of the {} is {}", entry.data == Retention::kResult ? "result" : "input", problem);
 }
 

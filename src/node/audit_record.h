@@ -12,6 +12,7 @@ struct UnreadableJob {
   Retention data = Retention::kInput;  ///< kInput or kResult.
   Readability readability = Readability::kLost;
   std::string pack_problem;  ///< See SegmentSurvey.
+  bool is_upload = false;    ///< Of parts that a repeated upload can replace. A seal requires readable ones.
 
   bool operator==(const UnreadableJob&) const = default;
 };

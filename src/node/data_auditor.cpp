@@ -25,7 +25,7 @@ void add_survey(const Job& job, const JobSurvey& survey, const AuditRecord& prev
   if (segments.get_readability() != Readability::kReadable) {
     record.unreadable_jobs.push_back(
         {job.id, survey.stage == JobStage::kComplete ? Retention::kResult : Retention::kInput,
-         segments.get_readability(), segments.pack_problem});
+         segments.get_readability(), segments.pack_problem, survey.stage == JobStage::kUploading});
   } else if (const auto entry = std::ranges::find(previous.unreadable_jobs, job.id, &UnreadableJob::job_id);
              segments.has_undetermined_segment && entry != previous.unreadable_jobs.end()) {
     record.unreadable_jobs.push_back(*entry);

@@ -218,11 +218,12 @@ class NodeJobService : public JobService {
     }
   }
 
-  /// Throws if the last audit found the job's data `threshold` or worse.
+  /// Throws if the last audit found the job's data `threshold` or worse. An upload can still replace its
+  /// parts.
   void reject_unreadable_job(const std::string& name, JobId job_id, Readability threshold) const {
     const auto snapshot = node_.mirror.get_snapshot();
     const Job* job = snapshot->find_job(name);
-    if (job == nullptr || job->id != job_id) return;
+    if (job == nullptr || job->id != job_id || job->record.state == JobState::kUploading) return;
     const AuditRecord audit = get_audit_record(node_.membership);
     const Readability readability = audit.get_readability(*job);
     if (readability < threshold) return;

@@ -9,6 +9,7 @@
 #include "job/records/job_table.h"
 #include "job/records/symbol_store.h"
 #include "job/transfer/input_identity.h"
+#include "job/transfer/unreadable_parts.h"
 
 namespace dfamin {
 namespace {
@@ -30,8 +31,8 @@ namespace {
                may_have_equal_digest ? DigestAmbiguity::kCollision : DigestAmbiguity::kNone);
 }
 
-/// As read_neighboring_parts, but with the `members` of the parts. Updates the `symbol_hash` of an uploading
-/// `job`, and compares its parts with `result_digest`.
+/// As read_neighboring_parts, but with the `members` of the parts, unless lacks_members. Updates the
+/// `symbol_hash` of an uploading `job`, and compares its parts with `result_digest`.
 NeighboringParts find_neighboring_parts(const UploadContext& context, Job& job,
                                         const std::vector<PartRange>& ranges,
                                         std::optional<std::uint64_t> result_digest = {}) {
@@ -49,8 +50,13 @@ NeighboringParts find_neighboring_parts(const UploadContext& context, Job& job,
   } else if (!ranges.empty()) {
     parts = read_neighboring_parts(context.node.etcd, job.name, ranges);
   }
-  if (!parts.records.empty())
-    read_members(*context.stores.open_store(job, Retention::kResult), parts.records);
+  if (parts.records.empty()) return parts;
+  const auto store = context.stores.open_store(job, Retention::kResult);
+  if (job.record.state == JobState::kUploading) {
+    read_available_members(*store, parts.records);
+  } else {
+    read_members(*store, parts.records);
+  }
   return parts;
 }
 
@@ -104,6 +110,19 @@ void compare_whole_input(const NodeContext& node, const Job& job, const PartList
               digest == total.digest);
 }
 
+/// Whether `part` takes the place of `record`, which it overlaps, if they have the same rows.
+bool is_replacement(const UploadContext& context, const Job& job, const FinishedPart& part,
+                    const PartRecord& record) {
+  const bool is_sent = !part.receipts.empty();
+  if (job.record.state != JobState::kUploading || (!is_sent && !lacks_members(record)) ||
+      find_unreadable_parts(*context.stores.open_store(job, Retention::kInput), {&record, 1}).empty())
+    return false;
+  if (is_sent && part.range == record.range) return true;
+  throw JobRefusedError(fmt::format(
+      "states {} to {} are unreadable, and were uploaded together; repeat that upload with the same files",
+      record.range.first_state, record.range.get_end_state() - 1));
+}
+
 /// Compares parts, in ascending order, with the stored ones of the same ranges.
 class PartComparison {
  public:
@@ -116,7 +135,8 @@ class PartComparison {
 
   /// `record` overlaps `part`.
   void add_stored_part(const FinishedPart& part, PartRecord& record) {
-    const PartRecord uploaded{.range = part.range, .hash = part.hash, .members = part.members};
+    PartRecord uploaded{.range = part.range, .hash = part.hash};
+    if (!lacks_members(record)) uploaded.members = part.members;
     if (part.range == record.range) hash_stored_parts(node_, job_, {&record, 1});
     const std::vector<PartRecord> stored_members = split_into_members({&record, 1});
     for (const PartRecord& member : split_into_members({&uploaded, 1})) {
@@ -174,11 +194,14 @@ PartCheckResult check_part_headers(const UploadContext& context, Job job, const 
       result.is_stored.resize(check.parts.size(), true);
     } else if (!check.parts.empty()) {
       require_equal_header(node, job, stored.first_part, check.parts[0]);
+      const std::set<StateNumber> unreadable_parts =
+          find_unreadable_parts(*context.stores.open_store(job, Retention::kInput), stored.records);
       for (const PartRange& part : check.parts) {
         const PartRecord* record = part.row_count > 0 ? stored.find_overlap(part) : nullptr;
-        if (record != nullptr && !has_member(*record, part))
+        if (record != nullptr && !lacks_members(*record) && !has_member(*record, part))
           refuse_input(node, job, describe_overlap(record->range, part));
-        result.is_stored.push_back(record != nullptr);
+        result.is_stored.push_back(record != nullptr &&
+                                   !unreadable_parts.contains(record->range.first_state));
       }
     }
   } catch (const JobConflictError& error) {
@@ -205,6 +228,8 @@ NewParts select_new_parts(const UploadContext& context, Job& job, const PartList
     require_equal_header(node, job, stored.first_part, ranges[0]);
     for (std::size_t index = 0; index < batch.size(); ++index) {
       if (PartRecord* record = stored.find_overlap(ranges[index])) {
+        if (is_replacement(context, job, *batch[index], *record))
+          selected.replacements.push_back(batch[index]);
         comparison.add_stored_part(*batch[index], *record);
       } else {
         comparison.add_new_part(*selected.parts.emplace_back(batch[index]));

@@ -17,11 +17,13 @@ struct UploadContext {
 /// Non-empty and disjoint, in ascending order.
 using PartList = std::vector<const FinishedPart*>;
 
-/// Implements JobService::check_parts for a job that exists.
+/// Implements JobService::check_parts for a job that exists. An unreadable part of an uploading job counts as
+/// not stored, so that it is sent again.
 PartCheckResult check_part_headers(const UploadContext& context, Job job, const PartCheck& check);
 
 struct NewParts {
   PartList parts;
+  PartList replacements;  ///< They have receipts, and the same rows as a stored part that is unreadable.
   std::size_t stored_count = 0;  ///< Of all parts of the job.
 };
 

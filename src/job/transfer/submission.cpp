@@ -12,6 +12,7 @@
 #include "job/scheduler/job_demand.h"
 #include "job/scheduler/planning.h"
 #include "job/transfer/submitted_input.h"
+#include "job/transfer/unreadable_parts.h"
 
 namespace dfamin {
 namespace {
@@ -41,25 +42,14 @@ ResourceEstimate add_pending_results(ResourceEstimate estimate, const JobSnapsho
   return estimate;
 }
 
-void require_readable_input(JobStore& store, std::span<const SegmentRef> segments) {
-  const Readability readability = store.probe_segments(segments);
-  if (readability == Readability::kLost)
-    throw JobRefusedError(
-        "some of the input is lost, because too many disks failed; delete the job and submit it again");
-  if (readability != Readability::kReadable)
-    throw UnavailableError("some of the input is unreadable without nodes that are down; start them");
-}
-
 Dataset read_readable_segments(JobStore& store, std::span<const PartRecord> parts) {
-  std::vector<SegmentRef> references;
-  for (const PartRecord& part : parts) {
-    if (part.segments.empty()) references.push_back(part.manifest);
-  }
-  require_readable_input(store, references);
-  Dataset segments = read_part_segments(store, parts);
-  references.resize(segments.size());
-  std::ranges::transform(segments, references.begin(), &DatasetSegment::segment);
-  require_readable_input(store, references);
+  Dataset segments;
+  const Readability readability = probe_parts(store, parts, segments);
+  if (readability == Readability::kLost)
+    throw JobRefusedError("some of the input is lost, because too many disks failed; repeat the upload");
+  if (readability != Readability::kReadable)
+    throw UnavailableError(
+        "some of the input is unreadable without nodes that are down; start them, or repeat the upload");
   return segments;
 }
 

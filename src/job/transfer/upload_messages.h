@@ -38,10 +38,16 @@ struct AddParts {
   bool is_whole_input = false;    ///< See make_symbol_hash_update.
 };
 
+/// Gives a stored part other segments with the same rows.
+struct ReplacePart {
+  PartRecord part;
+};
+
 /// Precedes a change of the job's record, which discards the unsaved receipts.
 struct SaveReceipts {};
 
-using UploadAction = std::variant<FindParts, BeginPart, AddReceipt, AddSymbols, AddParts, SaveReceipts>;
+using UploadAction =
+    std::variant<FindParts, BeginPart, AddReceipt, AddSymbols, AddParts, ReplacePart, SaveReceipts>;
 
 struct UploadRequest {
   std::string job_name;
@@ -52,7 +58,7 @@ struct UploadRequest {
 enum class UploadOutcome : std::uint8_t {
   kDone,
   kJobChanged,  ///< The record does not have `job_revision`.
-  kConflict,    ///< The parts or names that FindParts now returns forbid this AddParts.
+  kConflict,    ///< The parts or names that FindParts now returns forbid this action.
 };
 
 /// What only reads may lack the latest parts, if the coordinator has been deposed. AddParts then fails.

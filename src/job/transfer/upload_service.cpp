@@ -13,6 +13,7 @@
 #include "job/transfer/input_identity.h"
 #include "job/transfer/segment_validation.h"
 #include "job/transfer/submitted_input.h"
+#include "storage/stripe.h"
 
 namespace dfamin {
 namespace {
@@ -252,16 +253,20 @@ void UploadService::assemble_records(const Job& job, const PartList& parts, Reco
   }
   write_members(*store, new_records);
   for (auto& [record, write] : writes) record->manifest = write.get();
-  // A removal cannot wait for a segment whose receipt only the client has.
-  if (std::ranges::none_of(node_.membership.get_view()->nodes,
-                           [](const auto& node) { return node.second.removed; }))
+  // A removal cannot wait for a segment whose receipt only the client has. With several stripes, a receipt
+  // can also come from a minority that was cut off before it had sent the last fragments.
+  const auto view = node_.membership.get_view();
+  if (view->nodes.size() <= storage::kMaxStripeWidth &&
+      std::ranges::none_of(view->nodes, [](const auto& node) { return node.second.removed; }))
     return;
   const Readability readability = store->probe_segments(references);
   if (readability == Readability::kLost)
     throw JobRefusedError(
         "segments of this upload were lost with a removed node or failed disks; repeat the upload");
   if (readability != Readability::kReadable)
-    throw UnavailableError("segments of this upload are unreadable without nodes that are down; start them");
+    throw UnavailableError(
+        "segments of this upload are unreadable without nodes that are down; start them, or repeat the "
+        "upload");
 }
 
 void UploadService::record_parts(Job& job, const PartList& parts, const FinishOptions& options,
@@ -276,6 +281,9 @@ void UploadService::record_parts(Job& job, const PartList& parts, const FinishOp
   if (adds_names && !coordinator_.run_action(job, FindParts{.symbol_hash = options.symbol_hash}).has_symbols)
     require_stored_symbols(node_.etcd, job, options.symbol_hash);
   assemble_records(job, selected.parts, records);
+  assemble_records(job, selected.replacements, records);
+  for (const FinishedPart* part : selected.replacements)
+    coordinator_.run_action(job, ReplacePart{records.at(part->range.first_state)});
   std::vector<PartRecord> new_records;
   for (const FinishedPart* part : selected.parts) {
     new_records.push_back(records.at(part->range.first_state));

@@ -49,6 +49,8 @@ UploadReply UploadTable::apply_action(UploadAction action, Clock::duration activ
   if (const auto* begin = std::get_if<BeginPart>(&action))
     return begin_part(begin->part, activity_interval, budget);
   if (auto* parts = std::get_if<AddParts>(&action)) return {add_parts(std::move(*parts), budget)};
+  if (auto* replacement = std::get_if<ReplacePart>(&action))
+    return {replace_part(std::move(replacement->part), budget)};
   if (auto* receipt = std::get_if<AddReceipt>(&action)) add_receipt(std::move(*receipt));
   if (const auto* symbols = std::get_if<AddSymbols>(&action)) add_symbols(*symbols, budget);
   if (std::holds_alternative<SaveReceipts>(action)) write_receipts(budget);
@@ -138,6 +140,17 @@ UploadOutcome UploadTable::add_parts(AddParts addition, WriteBudget& budget) {
     insert_part(std::move(part));
   }
   unsaved_receipts_.remove_if([&](const ReceiptBatch& batch) { return find_overlap(batch.part) != nullptr; });
+  write_activity(budget);
+  return UploadOutcome::kDone;
+}
+
+UploadOutcome UploadTable::replace_part(PartRecord part, WriteBudget& budget) {
+  const auto stored = parts_.find(part.range.get_end_state());
+  if (stored == parts_.end() || stored->second.range != part.range || stored->second.hash != part.hash)
+    return UploadOutcome::kConflict;
+  part.result_digest = stored->second.result_digest;
+  add_write(make_put(keys_.get_part_key(stored->first), encode_record(part)), budget);
+  stored->second = std::move(part);
   write_activity(budget);
   return UploadOutcome::kDone;
 }

@@ -55,6 +55,7 @@ class UploadTable {
   void add_receipt(AddReceipt addition);
   void add_symbols(const AddSymbols& symbols, WriteBudget& budget);
   UploadOutcome add_parts(AddParts addition, WriteBudget& budget);
+  UploadOutcome replace_part(PartRecord part, WriteBudget& budget);
   void insert_part(PartRecord part);
   /// Returns the first part that overlaps `range`, or null.
   const PartRecord* find_overlap(const PartRange& range) const;

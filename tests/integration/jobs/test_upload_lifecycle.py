@@ -62,12 +62,30 @@ def test_lost_input_is_neither_accepted_nor_awaited_nor_resumed(start_cluster, s
             cluster.run("submit", name, small_input)
         erase_fragments(cluster)
 
-    for command in (["submit", "uploaded", *small_digest], ["submit", "uploaded", small_input],
-                    ["wait", names[-1]], ["submit", names[-1], *small_digest],
-                    ["upload", names[-1], small_input]):
+    for command in (["submit", "uploaded", *small_digest], ["wait", names[-1]],
+                    ["submit", names[-1], *small_digest], ["upload", names[-1], small_input]):
         assert "input is lost" in cluster.run(*command, exit_code=1).stderr
     assert cluster.run_json("status", "uploaded")["state"] == "uploading"
     assert not post_json(cluster, "partial", "uploads?checked=1", PART)["receipts"]
+
+
+@pytest.mark.parametrize(("state_count", "file_name"), [(600_000, "large.dfa"), (4000, "small.dfa"),
+                                                        (4000, "small.shard")])
+def test_repeated_upload_replaces_lost_parts(start_cluster, tmp_path, state_count, file_name):
+    """Large parts have a manifest, and small ones are stored as a group."""
+    cluster = start_cluster(1)
+    paths = [tmp_path / f"{index}-{file_name}" for index in range(4)]
+    options = ["--shard-layout", "source"] * file_name.endswith(".shard")
+    for index, path in enumerate(paths):
+        cluster.run("generate", "random", "--states", state_count, "--symbols", 16, "--part", f"{index}/4",
+                    "-o", path, *options)
+    cluster.run("upload", "job", *paths[:3])
+    erase_fragments(cluster)
+    wait_until(lambda: cluster.run_json("status", "job")["data_status"] == "lost")
+    assert cluster.run_json("upload", "job", *paths[:3])["skipped_bytes"] == 0
+    assert cluster.run_json("upload", "job", *paths[:3])["sent_bytes"] == 0
+    expected = cluster.run_json("minimize", *paths, "-o", tmp_path / "expected.dfa")
+    assert cluster.run_json("submit", "job", *paths, "--wait")["digest"] == expected["digest"]
 
 
 @pytest.mark.parametrize("event", ["deletion", "loss of the quorum"])

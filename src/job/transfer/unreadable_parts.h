@@ -1,0 +1,25 @@
+#pragma once
+
+#include <set>
+
+#include "job/records/part_table.h"
+#include "storage/storage_service.h"
+
+namespace dfamin {
+
+/// As read_members, but leaves out the parts whose member list is unreadable.
+void read_available_members(JobStore& store, std::span<PartRecord> parts);
+/// Whether read_available_members has left out `part`.
+inline bool lacks_members(const PartRecord& part) {
+  return part.member_list.size > 0 && part.members.empty();
+}
+
+/// Returns the first states of those `parts` that cannot be read from the running nodes, or that lack their
+/// members. Throws UnavailableError if that depends on a healthy node that does not reply.
+std::set<StateNumber> find_unreadable_parts(JobStore& store, std::span<const PartRecord> parts);
+
+/// Returns the worst readability of the manifests and segments of `parts`. Sets `segments` as
+/// read_part_segments does, if the manifests are readable.
+Readability probe_parts(JobStore& store, std::span<const PartRecord> parts, Dataset& segments);
+
+}  // namespace dfamin
