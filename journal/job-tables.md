@@ -30,6 +30,10 @@ It must be refused after the same rows with names, because numeric text is then 
 but `upload` of all parts, `upload` of one with tables, and the first command again locks a job without `create` as well. Refusing the second command would break uploads from many machines
 that add the label table at the end. So the job records whether its tables came with a whole input, in which case no whole upload can have preceded them.
 
+## The model
+
+`test_job_command_model.py` predicts the exit code, the stored parts and tables, and the result of each command. CI runs 4 seeds of about 65 commands. Another 60 seeds, with 4,290 commands, passed once.
+
 ## A refused submit with inputs
 
 One transaction for the parts and the seal would have to hold 65,536 parts, and bypass the coordinator. Instead the node applies the seal's checks of coverage, digest and tables before it adds the parts.

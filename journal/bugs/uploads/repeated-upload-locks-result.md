@@ -10,4 +10,5 @@ also if an earlier release has marked it. See [job-tables.md](../../job-tables.m
 
 **Cost.** One read of etcd for a whole upload that lacks the job's tables.
 
-**Test.** `test_script_that_submits_byte_classes_can_be_repeated`, `test_job_that_release_0_5_0_has_locked_downloads`, `test_commands_agree_with_the_model`.
+**Test.** `test_script_that_submits_byte_classes_can_be_repeated`, `test_whole_upload_can_be_repeated_after_a_part_has_brought_tables`,
+`test_job_that_release_0_5_0_has_locked_downloads`, `test_commands_agree_with_the_model`.

@@ -115,6 +115,28 @@ def test_refused_submit_stores_no_byte_classes(cluster, job_name, release):
     assert download_classes(cluster, *job) == Path("classes.csv").read_text()
 
 
+@pytest.mark.parametrize("cause", ["digest", "coverage"])
+def test_refused_submit_stores_none_of_its_inputs(cluster, job_name, cause):
+    for index, records in enumerate([Records(2, 0, 1, [(1, 7)]), Records(2, 0, 1, [], [(0, 0, 1)])]):
+        Path(f"{index}.shard").write_bytes(encode_shard(records, index, 2))
+    job = [job_name, *create_job(cluster, job_name)]
+    if cause == "digest":
+        cluster.run("upload", *job, "0.shard")
+    before = list_first_states(cluster, job_name)
+    cluster.run("submit", *job, "1.shard", *STALE_CLASSES, *WRONG_DIGEST * (cause == "digest"), exit_code=2)
+    assert list_first_states(cluster, job_name) == before and cluster.run_json("status", job_name)["reason"]
+    cluster.run("submit", *job, "0.shard", "1.shard", *CLASSES, "--wait")
+    assert download_classes(cluster, *job) == Path("classes.csv").read_text()
+
+
+def test_whole_upload_can_be_repeated_after_a_part_has_brought_tables(cluster, job_name, tmp_path):
+    parts = write_parts(tmp_path, [encode_table([0], first_state=state) for state in range(2)])
+    for _ in range(2):
+        cluster.run("upload", job_name, *parts)
+        cluster.run("upload", job_name, parts[0], *LABELS)
+        cluster.run("submit", job_name, *cluster.make_digest_option(*parts), *LABELS, "--wait")
+
+
 @pytest.mark.parametrize("is_created", [False, True])
 def test_empty_part_brings_its_tables(cluster, job_name, tmp_path, is_created):
     empty, whole = write_parts(tmp_path, [encode_table([]), encode_table([1, 0])])
@@ -123,7 +145,7 @@ def test_empty_part_brings_its_tables(cluster, job_name, tmp_path, is_created):
     job = [job_name, *(create_job(cluster, job_name) if is_created else [])]
     assert cluster.run_json("upload", *job, empty, *classes)["digest_share"] == "0" * 16
     cluster.run("upload", *job, whole)
-    cluster.run("submit", *job, *make_full_digest_option(cluster, whole, *classes), "--wait")
+    cluster.run("submit", *job, *cluster.make_digest_option(whole), *classes * (not is_created), "--wait")
     assert download_classes(cluster, *job) == "byte,symbol\n97,0\n"
     cluster.run("upload", *job, empty, *classes)
     assert "or tables" in cluster.run("upload", *job, empty, *other_classes, exit_code=2).stderr
