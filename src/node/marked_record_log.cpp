@@ -1,5 +1,6 @@
 #include "node/marked_record_log.h"
 
+#include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -31,6 +32,7 @@ MarkedRecordLog::MarkedRecordLog(const NodeConfig& config, RecordLog& log)
     : files_(config),
       no_disk_rollback_(config.no_disk_rollback),
       log_(log),
+      witness_(config),
       task_("marking the record store", kWriteInterval, [this] { write_marker(); }) {}
 
 MarkedRecordLog::~MarkedRecordLog() { write_marker(/*is_stopping=*/true); }
@@ -38,6 +40,7 @@ MarkedRecordLog::~MarkedRecordLog() { write_marker(/*is_stopping=*/true); }
 StoreContent MarkedRecordLog::load_content() {
   StoreContent content = log_.load_content();
   const bool needs_renewal = inspect_marker(content);
+  witness_.begin_store(store_id_, content);
   std::error_code error;
   std::filesystem::remove(stop_marker_, error);
   {
@@ -52,22 +55,30 @@ StoreContent MarkedRecordLog::load_content() {
 }
 
 void MarkedRecordLog::save_content(const StoreContent& content, const RecordChanges& changes) {
-  log_.save_content(content, changes);
+  witness_.record_save(content, [&] { log_.save_content(content, changes); });
   update_marker(content);
 }
 
 void MarkedRecordLog::rewrite_content(const StoreContent& content) {
-  log_.rewrite_content(content);
+  witness_.record_save(content, [&] { log_.rewrite_content(content); });
   update_marker(content);
 }
 
-bool MarkedRecordLog::inspect_marker(StoreContent& content) const {
+bool MarkedRecordLog::inspect_marker(StoreContent& content) {
   StoreState& state = content.state;
   const std::optional<nlohmann::json> recorded = read_state_file(files_.store_marker_identity);
   const bool has_same_identity =
       recorded && recorded->value("identity", nlohmann::json()) == get_file_identity(files_.store_marker);
   const nlohmann::json stop = describe_stop(stop_marker_, content.records.get_digest());
-  if (!recorded ||
+  // A release before 0.6.0 has recorded no ID, and had no witness.
+  const std::uint64_t recorded_id = recorded ? recorded->value("store_id", std::uint64_t{0}) : 0;
+  const bool is_same_boot = recorded && recorded->value("boot_id", "") == get_boot_id();
+  const DiskState witnessed_disk = recorded_id != 0
+                                       ? witness_.inspect_store(recorded_id, content, is_same_boot)
+                                   : is_same_boot ? DiskState::kIntact
+                                                  : DiskState::kRebooted;
+  store_id_ = absl::BitGen()() | 1;
+  if (!recorded || witnessed_disk == DiskState::kReplaced ||
       !(has_same_identity || (!stop.is_null() && recorded->value("stop", nlohmann::json()) == stop)) ||
       recorded->value("revision", Revision{0}) > get_store_revision(content.records) ||
       recorded->value("promise", Generation{}) > state.promise) {
@@ -76,14 +87,15 @@ bool MarkedRecordLog::inspect_marker(StoreContent& content) const {
     state.disk = DiskState::kReplaced;
     return false;
   }
+  if (recorded_id != 0) store_id_ = recorded_id;
   state.disk = recorded->value("disk", DiskState::kIntact);
-  if (no_disk_rollback_ || recorded->value("boot_id", "") == get_boot_id()) {
+  if (no_disk_rollback_ || witnessed_disk == DiskState::kIntact) {
     state.admitting_generation = recorded->value("admitting_generation", Generation{});
   } else {
     state.disk = std::min(state.disk, DiskState::kRebooted);
   }
   if (no_disk_rollback_ && state.disk == DiskState::kRebooted) state.disk = DiskState::kIntact;
-  return !has_same_identity;
+  return !has_same_identity || recorded_id == 0;
 }
 
 /// Only a change of the state is written at once, so that most publications wait for no further sync.
@@ -113,6 +125,7 @@ void MarkedRecordLog::write_marker(bool is_stopping) try {
   write_state_file(files_.store_marker_identity,
                    {{"identity", get_file_identity(files_.store_marker)},
                     {"stop", is_stopping ? describe_stop(stop_marker_, marker.digest) : nlohmann::json()},
+                    {"store_id", store_id_},
                     {"boot_id", get_boot_id()},
                     {"revision", marker.revision},
                     {"promise", marker.state.promise},

@@ -1,6 +1,6 @@
 // Local evidence that a node's record store is the one that it last wrote, by the method of
 // identity_marker.h. An incremental restore keeps the unchanged marker, so the store's revision and promise
-// are recorded with it.
+// are recorded with it. A StoreWitness shows a rollback of the marker together with that record.
 //
 // `chown` and `chmod` also change the marker's identity. So a clean stop creates a *stop marker*, which the
 // next start deletes, and records its birth time together with the digest of the records.
@@ -8,6 +8,7 @@
 
 #include "base/periodic_task.h"
 #include "config/node_files.h"
+#include "node/store_witness.h"
 #include "records/record_store.h"
 
 namespace dfamin {
@@ -33,8 +34,8 @@ class MarkedRecordLog : public RecordLog {
     bool operator==(const Marker&) const = default;
   };
 
-  /// Returns whether only the stop marker shows that the store is unchanged.
-  bool inspect_marker(StoreContent& content) const;
+  /// Returns whether the marker must be written again, as when only the stop marker shows that it is valid.
+  bool inspect_marker(StoreContent& content);
   void update_marker(const StoreContent& content);
   void write_marker(bool is_stopping = false);
 
@@ -42,7 +43,9 @@ class MarkedRecordLog : public RecordLog {
   const std::filesystem::path stop_marker_ = files_.store_marker.string() + "-stop";
   const bool no_disk_rollback_;
   RecordLog& log_;
-  std::mutex mutex_;  // Guards `marker_`.
+  StoreWitness witness_;
+  std::uint64_t store_id_ = 0;  // Constant after load_content.
+  std::mutex mutex_;            // Guards `marker_`.
   Marker marker_;
   std::mutex write_mutex_;  // Guards the next two members, and the files.
   Marker written_marker_;

@@ -1,0 +1,46 @@
+"""A volume with both the data and the runtime directory returns in an earlier state, without a reboot."""
+
+import shutil
+import signal
+
+import pytest
+from support.job_steps import assert_downloads, complete_job
+from support.local_cluster import wait_until
+from support.machine_cluster import MachineCluster
+
+STORE_FILES = ("data/records/log", "run/records-seal.json")
+
+
+def move_volume(source, destination):
+    """Every file keeps its inode and its change time, as on a volume that is unmounted and mounted again."""
+    destination.mkdir(exist_ok=True)
+    for name in ("data", "run"):
+        shutil.rmtree(destination / name, ignore_errors=True)
+        (source / name).rename(destination / name)
+
+
+@pytest.mark.parametrize("fault", ["late_mount", "snapshot"])
+def test_outdated_volume_counts_in_no_majority(tmp_path, small_input, fault):
+    with MachineCluster(tmp_path, 3, "--no-disk-rollback") as cluster:
+        cluster.start_all()
+        machine, saved = cluster.get_machine(1), tmp_path / "volume"
+        cluster.stop_processes([1], signal.SIGTERM)
+        if fault == "late_mount":
+            move_volume(machine, saved)
+        else:
+            shutil.copytree(machine, saved)
+        cluster.start_all()
+        cluster.stop_processes([2])
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.stop_processes([0, 1])
+        if fault == "late_mount":
+            move_volume(saved, machine)
+        else:
+            for path in STORE_FILES:
+                shutil.copyfile(saved / path, machine / path)
+        cluster.start_processes([1, 2])
+        wait_until(lambda: cluster.get_job_code("job", 1) and cluster.get_job_code("job", 2))
+        assert "--accept-data-loss" in cluster.run_operator("recover", exit_code=1).stderr
+        assert cluster.get_job_code("job", 1) == 503
+        cluster.start_all()
+        assert_downloads(cluster, "job", digest)
