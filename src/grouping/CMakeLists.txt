@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_engine dfamin_shardfile absl::flat_hash_map)
+dfamin_add_module(dfamin_engine dfamin_shardfile)

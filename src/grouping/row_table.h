@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "grouping/state_numbering.h"
 
@@ -43,7 +43,7 @@ class RowTable {
   Buffer<std::uint32_t> repetition_counts_;
   std::size_t distinct_count_ = 0;
   Buffer<UserId> targets_;
-  absl::flat_hash_map<UserId, std::uint32_t> target_indexes_;
+  boost::unordered_flat_map<UserId, std::uint32_t> target_indexes_;
   // Of the current piece.
   Buffer<std::uint32_t> source_rows_;
   Buffer<Entry> entries_;

@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_cluster dfamin_grouping dfamin_storage absl::btree absl::flat_hash_map)
+dfamin_add_module(dfamin_cluster dfamin_grouping dfamin_storage absl::btree)

@@ -1,4 +1,4 @@
 dfamin_add_id_module(
-  LIBRARIES dfamin_shard dfamin_shardfile absl::flat_hash_map
+  LIBRARIES dfamin_shard dfamin_shardfile
   COMPILED_ONCE shards/record_hash.cpp shards/transition_check.cpp
 )

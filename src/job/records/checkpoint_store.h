@@ -2,8 +2,7 @@
 // cut into content-defined slices, and a stored checkpoint refers to the unchanged slices of earlier ones.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <string>
 
 #include "base/segment_store.h"
@@ -21,7 +20,8 @@ class SliceWriter {
  private:
   SegmentStore& store_;
   Retention retention_;
-  absl::flat_hash_map<std::string, SegmentRange> stored_slices_;  ///< Of the previous write, by content.
+  boost::unordered_flat_map<std::string, SegmentRange>
+      stored_slices_;  ///< Of the previous write, by content.
 };
 
 /// Returns what write_slices stored. Throws CorruptDataError, UnsupportedVersionError or the errors of

@@ -78,3 +78,9 @@ def test_jobs_reach_the_id_widths_only_by_dispatch():
             text = path.read_text()
             for name in re.findall(r'#include "((?:rows|shard|refine|renumber|verify|engine)/.*)"', text):
                 assert not depends_on_id_width(SOURCE_DIRECTORY / name), (path, name)
+
+
+def test_hash_tables_survive_a_refused_allocation():
+    """Those of Abseil corrupt the heap if their growth throws."""
+    assert [path for path in SOURCE_DIRECTORY.rglob("*.*")
+            if re.search(r"absl::(flat|node)_hash", path.read_text())] == []
