@@ -22,8 +22,10 @@ struct EtcdHistory {
         !member_changes.covers_node_ids(other.member_changes.node_id_count))
       return false;
     if (generation == other.generation) return member_changes.contains(other.member_changes);
+    // A recovery of an earlier release precedes all stored records, and so continues none.
     return generation > other.generation &&
-           (generation.nonce == 0 || member_changes.continues(other.generation, other.member_changes));
+           (generation.nonce == 0 ? !other.has_stored_records()
+                                  : member_changes.continues(other.generation, other.member_changes));
   }
 
   /// Whether a node that has seen `seen_revision`, or none for 0, may use an etcd of this history. A recovery

@@ -37,9 +37,13 @@ struct MemberChanges {
 
   /// Whether these changes include the last one of `other`. One that precedes `ids` counts as included.
   /// So does the first member list once there is a later one: machines that return to before their first
-  /// start form the cluster again, with another ID.
+  /// start form the cluster again, with another ID. So does the first list after a recovery of an earlier
+  /// release that this history has not joined: it has the nodes which that recovery gave up.
   bool contains(const MemberChanges& other) const {
     if (other.count > count) return false;
+    if (other.ids.size() == 1 &&
+        get_generation_counter(migration_revision) < get_generation_counter(other.migration_revision))
+      return true;
     return other.ids.empty() || (other.count == 1 && count > 1) || count - other.count >= ids.size() ||
            std::ranges::count(ids, other.ids.back()) > 0;
   }

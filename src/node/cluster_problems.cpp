@@ -183,15 +183,17 @@ void add_fork_problem(json& problems, const std::vector<NodeAddress>& diverged_v
                       bool has_stored_records) {
   json nodes = json::array();
   for (const NodeAddress& voter : diverged_voters) nodes.push_back({{"id", voter.id}, {"host", voter.host}});
-  add_node_problem(problems, nodes, "Voters of a fork of this cluster",
-                   has_stored_records
-                       ? "Each side has changes that the other lacks, as after a rollback. Start all nodes, "
-                         "and merge them: `dfamin cluster recover --directory DIRECTORY`."
-                       : "Some nodes have not joined a `cluster recover` of an earlier release, or were "
-                         "rolled back to before a `cluster add`, and each side may have jobs that the other "
-                         "lacks. If this lasts while all nodes run, stop the nodes of the side to discard, "
-                         "delete their data/etcd and data/cluster/state.json, and start them again.",
-                   [](const json&) { return true; });
+  add_node_problem(
+      problems, nodes, "Voters of a fork of this cluster",
+      has_stored_records
+          ? "Each side has changes that the other lacks, as after a rollback. Start all nodes, "
+            "and merge them: `dfamin cluster recover --directory DIRECTORY`."
+          : "Some nodes have not joined a `cluster recover` of an earlier release, or were "
+            "rolled back to before a `cluster add`, and each side may have jobs that the other "
+            "lacks. If this lasts while all nodes run, stop the nodes of the side to discard. On "
+            "each, create the empty file data/etcd/superseded, delete data/cluster/state.json, "
+            "and start it again. They restore the jobs that only they have.",
+      [](const json&) { return true; });
 }
 
 void add_token_problem(json& problems, const json& nodes, const std::map<NodeId, NodeStatus>& statuses,
@@ -208,7 +210,7 @@ void add_token_problem(json& problems, const json& nodes, const std::map<NodeId,
 }
 
 void add_unrecorded_job_problem(json& problems, EtcdClient& etcd,
-                                const std::map<NodeId, NodeStatus>& statuses) {
+                                const std::map<NodeId, NodeStatus>& statuses, bool may_lack_records) {
   std::set<JobId> candidates;
   for (const auto& [node_id, status] : statuses)
     candidates.insert(status.unknown_job_ids.begin(), status.unknown_job_ids.end());
@@ -220,10 +222,11 @@ void add_unrecorded_job_problem(json& problems, EtcdClient& etcd,
     return;  // The status of the cluster must not depend on a quorum.
   }
   if (names.empty()) return;
-  problems.push_back(
-      fmt::format("Fragments without a job record, by job ID: {}. They are kept in case a node returns with "
-                  "the record. To free their space for good, run `dfamin delete-fragments ID...`.",
-                  join_names(std::move(names))));
+  problems.push_back(fmt::format(
+      "Fragments without a job record, by job ID: {}. {}", join_names(std::move(names)),
+      may_lack_records ? "Keep them: a node may still restore their jobs. Resolve the other problems first."
+                       : "They are kept in case a node returns with the record. If none can, and `dfamin "
+                         "jobs` lacks no job, free their space with `dfamin delete-fragments ID...`."));
 }
 
 json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit, json& problems) {

@@ -23,9 +23,10 @@ void add_token_problem(nlohmann::json& problems, const nlohmann::json& nodes,
 nlohmann::json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit,
                                     nlohmann::json& problems);
 
-/// Names the jobs that have fragments on the nodes of `statuses`, but neither a record nor a tombstone.
+/// Names the jobs that have fragments on the nodes of `statuses`, but neither a record nor a tombstone. With
+/// `may_lack_records`, it advises against their deletion.
 void add_unrecorded_job_problem(nlohmann::json& problems, EtcdClient& etcd,
-                                const std::map<NodeId, NodeStatus>& statuses);
+                                const std::map<NodeId, NodeStatus>& statuses, bool may_lack_records);
 
 /// See Membership::list_diverged_voters.
 void add_fork_problem(nlohmann::json& problems, const std::vector<NodeAddress>& diverged_voters,

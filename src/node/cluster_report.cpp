@@ -1,5 +1,6 @@
 #include "node/cluster_report.h"
 
+#include "cluster/membership/upgrade.h"
 #include "etcd/client/etcd_admin.h"
 #include "etcd/supervisor/local_member.h"
 #include "node/cluster_problems.h"
@@ -95,6 +96,19 @@ bool has_quorum(EtcdClient& etcd) try {
   return false;
 }
 
+void add_record_problems(json& problems, const NodeContext& context, const ClusterView& view,
+                         const std::map<NodeId, NodeStatus>& statuses) {
+  const auto mirror = context.membership.get_mirror();
+  std::vector<std::string> rescue_problems = list_unrescued_job_problems(*mirror);
+  if (awaits_upgrade_rebuild(*mirror))
+    rescue_problems.emplace_back(
+        "The upgrade has yet to rebuild etcd. If this lasts, check the coordinator's log.");
+  std::ranges::copy(rescue_problems, std::back_inserter(problems));
+  add_unrecorded_job_problem(problems, context.etcd, statuses,
+                             !rescue_problems.empty() || !view.are_all_nodes_alive() ||
+                                 !context.membership.get_diverged_voters().addresses.empty());
+}
+
 }  // namespace
 
 void add_unregistered_nodes(const NodeConfig& config, ClusterView& view) {
@@ -145,10 +159,7 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
       is_connected ? list_unreadable_jobs(*context.mirror.get_snapshot(), audit, problems) : json();
   if (is_connected)
     std::copy(redundancy_problems.begin(), redundancy_problems.end(), std::back_inserter(problems));
-  if (is_connected)
-    std::ranges::copy(list_unrescued_job_problems(*context.membership.get_mirror()),
-                      std::back_inserter(problems));
-  if (is_connected) add_unrecorded_job_problem(problems, context.etcd, statuses);
+  if (is_connected) add_record_problems(problems, context, view, statuses);
   if (is_connected) add_token_problem(problems, nodes, statuses, context.config.address.id);
   return {{"connected", is_connected},
           {"version", view.version},

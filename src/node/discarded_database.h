@@ -1,37 +1,41 @@
 #pragma once
 
 #include "cluster/membership/membership.h"
-#include "config/node_files.h"
 #include "node/job_rescue.h"
+#include "records/rebuild.h"
 #include "records/record_store.h"
 
 namespace dfamin {
 
-/// The etcd database that this node's member last discarded: see job_rescue.h. The file stays until the
-/// cluster has all its accepted jobs. Calls must not overlap.
+/// The etcd database that this node's member has discarded: see job_rescue.h. The file stays until the
+/// cluster has all its accepted jobs. A drained node gets no publications, and so offers no records for
+/// adoption: the jobs in its store are rescued too. Calls must not overlap.
 class DiscardedDatabase {
  public:
-  explicit DiscardedDatabase(const NodeConfig& config)
-      : node_id_(config.address.id), path_(NodeFiles(config).discarded_database) {}
+  DiscardedDatabase(const NodeConfig& config, Membership& membership, RecordStore& store);
 
-  /// Requires that `store` has a current publication. Returns whether a rebuild would rescue jobs, and
-  /// deletes the file if it has no exclusive ones.
-  bool needs_rebuild(RecordStore& store);
-
-  /// Tells the other nodes the jobs that needs_rebuild could not rescue. Throws UnavailableError.
-  void announce_problem(Membership& membership) const;
+  /// Requires a current publication, unless the node is drained. Returns whether a rebuild would rescue jobs.
+  /// Deletes the file if it has no exclusive ones, and otherwise tells the other nodes their names. Throws
+  /// UnavailableError.
+  bool needs_rebuild();
 
   void rescue_jobs(RebuiltRecords& records) const;
 
  private:
-  /// Returns the exclusive jobs that `placement` locates, and adds the names of all others to `lost_names`.
-  std::vector<StoredJob> select_jobs(std::span<const StoredJob> cluster_jobs,
-                                     const PlacementRecord& placement, Revision migration_revision,
-                                     std::vector<std::string>& lost_names) const;
+  ExclusiveJobs select_jobs(const DatabaseContent& heads, std::span<const StoredJob> cluster_jobs,
+                            const std::map<std::string, std::string>& cluster_entries,
+                            const MemberChanges& changes) const;
+  /// Returns whether a rebuild would rescue jobs of the file, and sets `problem_`.
+  bool check_file();
+  void announce_problem();
 
   const NodeId node_id_;
   const std::filesystem::path path_;
+  const std::filesystem::path restoration_marker_;  ///< The operator wants the doubtful jobs too.
+  Membership& membership_;
+  RecordStore& store_;
   std::string problem_;
+  std::optional<std::set<JobId>> unadopted_ids_;  ///< Of the store of a drained node, once they are known.
   Clock::time_point next_check_time_;
 };
 

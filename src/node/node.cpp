@@ -22,6 +22,9 @@ Node::Node(NodeConfig config)
         if (!view.nodes.empty() && view.nodes.size() >= config_.initial_voters.size())
           storage_.set_members(list_storage_members(view));
       })),
+      placement_subscription_(membership_.subscribe_to_mirror([this](const MirrorSnapshot& mirror) {
+        storage_.set_former_placements(list_former_placements(mirror));
+      })),
       mirror_(membership_),
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
       worker_(context_, groups_),
@@ -78,8 +81,11 @@ void Node::collect_garbage() {
   if (std::exchange(collected_end_count_, end_count) == end_count) return;
   EndedJobs ended_jobs;
   for (const JobHeader& job : record_store_.list_published_ends()) {
-    if (!job.keeps_fragments)
+    if (!job.keeps_fragments) {
       (job.has_result ? ended_jobs.complete_ids : ended_jobs.discarded_ids).insert(job.id);
+    } else if (job.stage == RecordStage::kEnded) {
+      ended_jobs.inherited_ids.insert(job.id);
+    }
   }
   storage_.delete_ended_jobs(std::move(ended_jobs));
 }

@@ -60,6 +60,7 @@ class Node {
   EtcdPlacementRegister placement_register_;
   StorageService storage_;
   Subscription view_subscription_;
+  Subscription placement_subscription_;  ///< Runs before `mirror_` shows an adopted job.
   JobMirror mirror_;
   const NodeContext context_;
   PublicationService publication_service_{context_, record_store_};

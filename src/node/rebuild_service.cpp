@@ -6,8 +6,9 @@
 
 #include "cluster/membership/records.h"
 #include "cluster/membership/stored_cluster_keys.h"
+#include "cluster/membership/upgrade.h"
 #include "cluster/provisioning/recovery.h"
-#include "etcd/supervisor/legacy_start.h"
+#include "node/inherited_jobs.h"
 #include "node/rebuild_import.h"
 
 namespace dfamin {
@@ -47,7 +48,7 @@ RebuildService::RebuildService(const NodeConfig& config, Transport& transport, M
       transport_(transport),
       membership_(membership),
       store_(store),
-      discarded_database_(config),
+      discarded_database_(config, membership, store),
       trigger_(config, transport, membership, store),
       rebuild_task_("rebuilding etcd", kCheckInterval, [this] {
         run_requested_rebuild();
@@ -146,23 +147,29 @@ void RebuildService::request_isolation_if_needed() {
   if (history.generation.nonce != 0 || Clock::now() < next_isolation_time_) return;
   const VoterList later_voters = membership_.get_diverged_voters();
   const bool is_fork = !history.member_changes.covers_node_ids(later_voters.get_required_id_count());
-  if (!is_fork && !(std::filesystem::exists(NodeFiles(config_).etcd_directory / kPossibleForkMarker) &&
-                    has_current_publication()))
-    return;
+  const bool is_upgraded = membership_.get_view()->is_coordinator(config_.address.id) &&
+                           awaits_upgrade_rebuild(*membership_.get_mirror()) && has_current_publication();
+  if (!is_fork && !is_upgraded) return;
   next_isolation_time_ = Clock::now() + kIsolationRetryInterval;
   RebuildRequest request{.generation = history.generation, .is_automatic = true};
   for (const NodeAddress& voter : later_voters.addresses) {
     if (is_fork && voter.id >= history.member_changes.node_id_count) request.silent_nodes.insert(voter.id);
   }
-  spdlog::warn("event=rebuild_due reason=\"this etcd {} from before a growth\"", is_fork ? "is" : "may be");
+  spdlog::warn("event=rebuild_due reason=\"this etcd is {}\"",
+               is_fork ? "from before a growth" : "of an earlier release");
   request_rebuild(request);
 }
 
 void RebuildService::request_rescue_if_needed() {
-  if (!membership_.is_connected() || !has_current_publication()) return;
-  if (!discarded_database_.needs_rebuild(store_)) return discarded_database_.announce_problem(membership_);
-  request_rebuild(
-      {.id = absl::BitGen()(), .generation = membership_.get_history().generation, .is_automatic = true});
+  const bool is_current = membership_.is_drained()
+                              ? membership_.get_history().has_stored_records() && !membership_.needs_restart()
+                              : membership_.is_connected() && has_current_publication();
+  if (!is_current || !discarded_database_.needs_rebuild()) return;
+  // The store of a drained node may name no other node.
+  request_rebuild({.id = absl::BitGen()(),
+                   .generation = membership_.get_history().generation,
+                   .nodes = membership_.get_latest_voters().addresses,
+                   .is_automatic = true});
 }
 
 void RebuildService::run_requested_rebuild() {
@@ -195,6 +202,11 @@ void RebuildService::run_rebuild(const RebuildRequest& request) {
   std::optional<RebuiltRecords> records = collect_records(request, nodes);
   if (!records) return;
   discarded_database_.rescue_jobs(*records);
+  // Every node of a fork has lost its latest records, or has not stored any before this upgrade.
+  if (records->may_have_lost_records ||
+      !store_.read_content([](const StoreContent& content) { return content.state.is_admitted(); }) ||
+      awaits_upgrade_rebuild(*membership_.get_mirror()))
+    mark_inherited_jobs(records->jobs);
   const MemberList& members = records->members;
   membership_.replace_etcd(
       {members.generation, members.changes}, {nodes.begin(), nodes.end()},

@@ -48,6 +48,18 @@ StorageOptions make_storage_options(const NodeConfig& config) {
           .replacement_delay = std::chrono::ceil<std::chrono::milliseconds>(get_replacement_delay(config))};
 }
 
+std::map<std::uint64_t, std::string> list_former_placements(const MirrorSnapshot& mirror) {
+  const MirrorSnapshot::Entries& entries = mirror.get_entries();
+  const std::string prefix = kFormerPlacementPrefix;
+  std::map<std::uint64_t, std::string> placements;
+  for (auto entry = entries.lower_bound(prefix); entry != entries.end() && entry->first.starts_with(prefix);
+       ++entry) {
+    const auto head = entries.find(kRecordPrefix + entry->first.substr(prefix.size()));
+    if (head != entries.end()) placements[decode_job(head->second).id] = entry->second.value;
+  }
+  return placements;
+}
+
 std::vector<StorageMember> list_storage_members(const ClusterView& view) {
   std::vector<StorageMember> members;
   members.reserve(view.nodes.size());

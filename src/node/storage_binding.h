@@ -21,6 +21,9 @@ class EtcdPlacementRegister : public PlacementRegister {
 
 StorageOptions make_storage_options(const NodeConfig& config);
 
+/// Returns the argument of StorageService::set_former_placements.
+std::map<std::uint64_t, std::string> list_former_placements(const MirrorSnapshot& mirror);
+
 std::vector<StorageMember> list_storage_members(const ClusterView& view);
 
 }  // namespace dfamin

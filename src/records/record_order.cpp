@@ -3,7 +3,28 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/former_placement.h"
+
 namespace dfamin {
+namespace {
+
+/// Whether `job` may be of a fork, and has what its clients were told and `other` does not contradict. The
+/// coordinator then writes it to etcd, which gives it the present generation.
+bool survives_demotion(const StoredJob& job, const StoredJob& other) {
+  const JobHeader& header = job.header;
+  if (header.generation != kDemotedGeneration || other.header.generation == kDemotedGeneration) return false;
+  if (header.stage == RecordStage::kDeleted)
+    return header.end_id == kFinalDeletionId && other.header.stage != RecordStage::kDeleted;
+  const auto is_included = [&](const StoredEntries::value_type& entry) {
+    const auto own = job.entries.find(entry.first);
+    return entry.first == kHeadKey || (own != job.entries.end() && own->second.value == entry.second.value);
+  };
+  return other.header.stage == RecordStage::kUploading &&
+         (header.stage == RecordStage::kSealed || header.has_result) && header.name == other.header.name &&
+         std::ranges::all_of(other.entries, is_included);
+}
+
+}  // namespace
 
 bool is_higher_header(const JobHeader& header, const JobHeader& other) {
   if (header.generation != other.generation) return header.generation > other.generation;
@@ -14,7 +35,9 @@ bool is_higher_header(const JobHeader& header, const JobHeader& other) {
 }
 
 std::optional<JobChange> compute_job_change(const StoredJob* own, const StoredJob& other) {
-  if (own == nullptr || other.header.generation > own->header.generation) return JobChange{other, true};
+  if (own == nullptr || survives_demotion(other, *own)) return JobChange{other, true};
+  if (survives_demotion(*own, other)) return std::nullopt;
+  if (other.header.generation > own->header.generation) return JobChange{other, true};
   if (other.header.generation < own->header.generation) return std::nullopt;
   const bool is_higher = is_higher_header(other.header, own->header);
   JobChange change{{is_higher ? other.header : own->header}};
@@ -53,6 +76,19 @@ PlacementRecord merge_placements(const PlacementRecord& own, const PlacementReco
   for (std::ptrdiff_t index = 0; index < own_version - own.versions.begin(); ++index)
     merged.versions[index].revision = std::min(own.versions[index].revision, other.versions[index].revision);
   return merged;
+}
+
+bool rebase_job(StoredJob& job, const PlacementRecord& source, const PlacementRecord& target) {
+  if (job.header.stage == RecordStage::kDeleted || target.has_version(source.get_latest_digest()) ||
+      !source.has_version(job.header.placement_digest))
+    return false;
+  StoredValue& entry = job.entries[kFormerPlacementKey];
+  entry.value +=
+      encode_former_placement({source.encoded_log, static_cast<std::uint32_t>(target.versions.size())});
+  // The store with the longest `source` prevails.
+  entry.revision = std::max(entry.revision + 1, source.versions.back().revision);
+  job.header.placement_digest = target.get_latest_digest();
+  return true;
 }
 
 std::optional<ClusterChange> compute_cluster_change(const ClusterRecord& own, const ClusterRecord& other) {

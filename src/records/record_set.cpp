@@ -78,8 +78,19 @@ ListRelation RecordSet::merge_members(const MemberList& members, RecordChanges& 
 }
 
 void RecordSet::merge_placement(const PlacementRecord& placement, RecordChanges& changes) {
-  if (PlacementRecord merged = merge_placements(placement_, placement); merged != placement_)
-    commit_change(std::move(merged), changes);
+  PlacementRecord merged = merge_placements(placement_, placement);
+  if (merged == placement_) return;
+  // Within a generation, only versions that were never published, and so never used, are replaced.
+  if (merged.generation != placement_.generation && !merged.has_version(placement_.get_latest_digest())) {
+    for (const auto& [job_id, job] : jobs_) {
+      JobChange change{{job.header}};
+      if (const auto entry = job.entries.find(kFormerPlacementKey); entry != job.entries.end())
+        change.job.entries.insert(*entry);
+      if (job.header.generation != merged.generation && rebase_job(change.job, placement_, merged))
+        commit_change(std::move(change), changes);
+    }
+  }
+  commit_change(std::move(merged), changes);
 }
 
 void RecordSet::merge_cluster_record(const ClusterRecord& record, RecordChanges& changes) {

@@ -37,18 +37,22 @@ using StoredEntries = std::map<std::string, StoredValue>;
 inline constexpr const char* kHeadKey = "record";
 inline constexpr const char* kProgressKey = "progress";
 
+/// Marks the tombstone of an accepted job whose ID no other history can have given to another job.
+inline constexpr std::uint64_t kFinalDeletionId = 1;
+
 struct JobHeader {
   JobId id = 0;
   Generation generation;
   RecordStage stage = RecordStage::kUploading;
-  std::string name;           ///< Empty for a deleted job.
-  Revision revision = 0;      ///< Of the head entry or the tombstone.
-  std::uint64_t end_id = 0;   ///< Differs between two ends of a job, and survives a rewrite of the head.
+  std::string name;       ///< Empty for a deleted job.
+  Revision revision = 0;  ///< Of the head entry or the tombstone.
+  /// Differs between two ends of a job, and survives a rewrite of the head. 0 or kFinalDeletionId if deleted.
+  std::uint64_t end_id = 0;
   Revision end_revision = 0;  ///< The lowest `revision` at which the end was seen.
   bool has_result = false;
   /// The PlacementVersion::digest of the latest placement when the job last changed, or 0.
   std::uint64_t placement_digest = 0;
-  /// The job has ended or is deleted, but the fragments with its ID may be of another job. See job_rescue.h.
+  /// The job has ended or is deleted, but another history may need its input, or have a job with its ID.
   bool keeps_fragments = false;
 
   bool operator==(const JobHeader&) const = default;

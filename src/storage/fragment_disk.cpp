@@ -13,12 +13,14 @@ namespace {
 namespace fs = std::filesystem;
 
 bool keeps_group(const EndedJobs& ended_jobs, std::uint64_t job_id, Retention retention) {
+  if (ended_jobs.inherited_ids.contains(job_id))
+    return retention == Retention::kInput || retention == Retention::kResult;
   return !ended_jobs.discarded_ids.contains(job_id) &&
          (retention == Retention::kResult || !ended_jobs.complete_ids.contains(job_id));
 }
 
 bool has_ended(const EndedJobs& ended_jobs, std::uint64_t job_id) {
-  return !keeps_group(ended_jobs, job_id, Retention::kInput);
+  return !keeps_group(ended_jobs, job_id, Retention::kCheckpoint);
 }
 
 }  // namespace

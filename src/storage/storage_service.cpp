@@ -130,6 +130,10 @@ void StorageService::set_members(std::vector<StorageMember> members) {
   state_->tracker.set_members(std::move(members));
 }
 
+void StorageService::set_former_placements(std::map<std::uint64_t, std::string> placements) {
+  state_->tracker.set_former_placements(std::move(placements));
+}
+
 std::shared_ptr<JobStore> StorageService::open_store(std::uint64_t job_id, std::uint32_t epoch_number) {
   return std::make_shared<ClusterStore>(*state_, state_->repairer, job_id, epoch_number);
 }

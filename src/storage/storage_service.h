@@ -66,6 +66,8 @@ struct EndedJobs {
   std::set<std::uint64_t> complete_ids;  ///< These keep their Retention::kResult.
   std::set<std::uint64_t>
       discarded_ids;  ///< These keep nothing: they have failed, or were cancelled or deleted.
+  /// These keep their Retention::kInput and kResult, which another history of the cluster may need.
+  std::set<std::uint64_t> inherited_ids;
 };
 
 /// One consistent snapshot of an unfinished job. A stale snapshot is safe: it deletes less.
@@ -183,6 +185,10 @@ class StorageService {
   /// Call at start and after each change, with *every configured* node, also those that have never started.
   /// A node that is no longer listed counts as removed. Does not block.
   void set_members(std::vector<StorageMember> members);
+
+  /// Names the jobs that come from another history of the cluster, each with its encoded list of
+  /// FormerPlacement. Call it before their stores are opened. Does not block.
+  void set_former_placements(std::map<std::uint64_t, std::string> placements);
 
   /// `job_id` is never reused. A SegmentRef is valid on every node, in any
   /// store with the same `job_id`. retain_segments can delete only what a store with an `epoch_number` wrote.

@@ -1,7 +1,6 @@
 #include "node/job_rescue.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "job/publication/stored_job_keys.h"
 
@@ -20,6 +19,12 @@ KeyValue make_head(const std::string& name, Revision job_id, double created_at, 
   return {JobKeys(name).record, encode_record(record), job_id, state == kUploading ? job_id : job_id + 5};
 }
 
+std::vector<std::string> list_names(const std::vector<StoredJob>& jobs) {
+  std::vector<std::string> names(jobs.size());
+  std::ranges::transform(jobs, names.begin(), [](const StoredJob& job) { return job.header.name; });
+  return names;
+}
+
 class JobRescueTest : public testing::Test {
  protected:
   void add_discarded_job(const KeyValue& head) { database.entries[head.key] = head; }
@@ -29,7 +34,9 @@ class JobRescueTest : public testing::Test {
   std::vector<std::string> rescue_jobs() {
     DatabaseContent content = database;
     content.entries.insert(other_entries.begin(), other_entries.end());
-    add_exclusive_jobs(find_exclusive_jobs(database, cluster_jobs).jobs, content, cluster_jobs);
+    std::vector<StoredJob> jobs = find_exclusive_jobs(database, cluster_jobs).jobs;
+    for (StoredJob& job : jobs) add_job_entries(content, job);
+    add_exclusive_jobs(std::move(jobs), cluster_jobs);
     EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).jobs, IsEmpty());
     std::vector<std::string> descriptions(cluster_jobs.size());
     std::ranges::transform(cluster_jobs, descriptions.begin(), [](const StoredJob& job) {
@@ -52,6 +59,8 @@ TEST_F(JobRescueTest, JobReplacesItsOwnUploadAndAnyOtherWithItsId) {
   other_entries[part_key] = {part_key, "part"};
   EXPECT_THAT(rescue_jobs(), UnorderedElementsAre(":20", "first:21", "second:30"));
   EXPECT_EQ(cluster_jobs.back().entries.size(), 2);
+  EXPECT_TRUE(
+      cluster_jobs.front().header.keeps_fragments);  // A job that is not rescued yet may have the ID 20.
 }
 
 TEST_F(JobRescueTest, JobLeavesItsNameToAnother) {
@@ -60,11 +69,14 @@ TEST_F(JobRescueTest, JobLeavesItsNameToAnother) {
   EXPECT_THAT(rescue_jobs(), UnorderedElementsAre("job:20", "job.recovered-30:30"));
 }
 
-TEST_F(JobRescueTest, JobLeavesItsIdToAnAcceptedOne) {
+TEST_F(JobRescueTest, JobLeavesItsIdToAnAcceptedOneUntilThatIsDeleted) {
   add_discarded_job(make_head("job", 30, 2000, kComplete));
   add_cluster_job(make_head("other", 30, 3000, kQueued));
   EXPECT_THAT(rescue_jobs(), ElementsAre("other:30"));
-  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).unrescued_names, ElementsAre("job"));
+  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).blocked_jobs,
+              ElementsAre(testing::Pair("job", "other")));
+  cluster_jobs = {{{.id = 30, .stage = RecordStage::kDeleted, .keeps_fragments = true}}};
+  EXPECT_THAT(rescue_jobs(), ElementsAre("job:30"));
 }
 
 TEST_F(JobRescueTest, LaggingDatabaseRestoresNoDeletedJob) {
@@ -90,7 +102,7 @@ TEST_F(JobRescueTest, DamagedDatabaseOnlyNamesItsJobs) {
   add_cluster_job(make_head("job", 20, 1000, kUploading));
   database.is_damaged = true;
   EXPECT_THAT(rescue_jobs(), ElementsAre("job:20"));
-  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).unrescued_names, ElementsAre("job"));
+  EXPECT_THAT(list_names(find_exclusive_jobs(database, cluster_jobs).doubtful_jobs), ElementsAre("job"));
 }
 
 TEST_F(JobRescueTest, DivergedDatabaseRestoresNoJobThatWasDeletedOrNeverAccepted) {
@@ -113,7 +125,7 @@ TEST_F(JobRescueTest, JobWhoseFragmentsWereDeletedIsOnlyNamed) {
   add_discarded_job(make_head("job", 21, 1000, kComplete));
   add_cluster_job(make_head("job", 20, 1000, kUploading));
   cluster_jobs.push_back({{.id = 21, .stage = RecordStage::kDeleted}});
-  EXPECT_THAT(find_exclusive_jobs(database, cluster_jobs).unrescued_names, ElementsAre("job"));
+  EXPECT_THAT(list_names(find_exclusive_jobs(database, cluster_jobs).doubtful_jobs), ElementsAre("job"));
 }
 
 TEST_F(JobRescueTest, CancellationOfAnUnsealedUploadKeepsTheFragmentsOfItsId) {
@@ -126,16 +138,46 @@ TEST_F(JobRescueTest, CancellationOfAnUnsealedUploadKeepsTheFragmentsOfItsId) {
 TEST_F(JobRescueTest, JobFromAfterTheMigrationWasNotDeletedByAnEarlierRelease) {
   add_discarded_job(make_head("deleted", 10, 1000, kComplete));
   add_discarded_job(make_head("job", 30, 2000, kComplete));
-  const ExclusiveJobs exclusive = find_exclusive_jobs(database, cluster_jobs, /*migration_revision=*/15);
-  ASSERT_EQ(exclusive.jobs.size(), 1);
-  EXPECT_EQ(exclusive.jobs[0].header.name, "job");
+  const ExclusiveJobs exclusive = find_exclusive_jobs(database, cluster_jobs, {.upgrade_revision = 15});
+  EXPECT_THAT(list_names(exclusive.jobs), ElementsAre("job"));
 }
 
-// A known issue: the fragments of both jobs have this ID.
-TEST_F(JobRescueTest, TwoAcceptedJobsWithOneIdBothRemain) {
+TEST_F(JobRescueTest, DatabaseThatDoesNotLagNamesAJobWhoseCreationTheClusterHasLost) {
   add_discarded_job(make_head("job", 30, 2000, kComplete));
-  add_cluster_job(make_head("other", 30, 3000, kQueued));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rescue_jobs(), testing::SizeIs(2)), "other:30");
+  EXPECT_THAT(list_names(find_exclusive_jobs(database, {}, {.upgrade_revision = 90}).doubtful_jobs),
+              ElementsAre("job"));
+  EXPECT_THAT(find_exclusive_jobs(database, {}, {.upgrade_revision = 110}).doubtful_jobs, IsEmpty());
+}
+
+TEST_F(JobRescueTest, JobFromAfterARecoveryOfTheOtherSideWasNotDeleted) {
+  add_discarded_job(make_head("deleted", 10, 1000, kComplete));
+  add_discarded_job(make_head("job", 30, 2000, kComplete));
+  const ExclusiveJobs exclusive = find_exclusive_jobs(
+      database, {}, {.upgrade_revision = kRevisionsPerGeneration + 50, .recovery_revision = 20});
+  EXPECT_THAT(list_names(exclusive.jobs), ElementsAre("job"));
+  EXPECT_THAT(exclusive.doubtful_jobs, IsEmpty());
+}
+
+TEST_F(JobRescueTest, JobTakesItsLatestStage) {
+  const std::vector<std::tuple<JobState, JobState, JobState>> cases{
+      {kRunning, kComplete, kComplete},   {kQueued, kCancelled, kCancelled},
+      {kRunning, kFailed, kRunning},      {kComplete, kRunning, kComplete},
+      {kComplete, kCancelled, kComplete}, {kCancelled, kComplete, kCancelled}};
+  for (const auto& [cluster_state, discarded_state, expected_state] : cases) {
+    add_discarded_job(make_head("job", 30, 2000, discarded_state));
+    cluster_jobs = {decode_stored_head(make_head("job", 30, 2000, cluster_state))};
+    ASSERT_THAT(rescue_jobs(), ElementsAre("job:30"));
+    EXPECT_EQ(decode_record(cluster_jobs[0].entries.at(kHeadKey).value).get<JobRecord>().state,
+              expected_state);
+  }
+}
+
+TEST_F(JobRescueTest, DamagedIdOfACancelledUploadRestoresNoDeletedJob) {
+  const std::string value = encode_record(JobRecord{.state = kCancelled, .created_at = 1000});
+  add_cluster_job({JobKeys("upload").record, value, 10, 15});
+  add_discarded_job({JobKeys("upload").record, value, 11, 15});
+  add_discarded_job(make_head("deleted", 30, 2000, kComplete));
+  EXPECT_THAT(rescue_jobs(), ElementsAre("upload:10"));
 }
 
 }  // namespace

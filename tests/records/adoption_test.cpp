@@ -1,6 +1,7 @@
 // Single histories of publications: migration, adoption, forks and the size of messages.
 #include <gmock/gmock.h>
 
+#include "base/former_placement.h"
 #include "tests/records/simulated_cluster.h"
 
 namespace dfamin {
@@ -254,18 +255,63 @@ TEST_F(ForkTest, CoordinatorFromTheForkDoesTheSame) {
   EXPECT_EQ(etcd.jobs.at("job").entries.at("part/1").value, "rows");
 }
 
-TEST_F(ForkTest, JobUnderADivergedPlacementIsKeptButNotAdoptedUntilItsTombstone) {
+TEST_F(ForkTest, JobUnderADivergedPlacementIsAdoptedWithThatPlacement) {
   etcd.extend_placement(99);
   add_sealed_job("job", 8);
   return_to_grown_cluster(1);
-  EXPECT_THAT(etcd.jobs, ElementsAre(Key("common")));
   EXPECT_THAT(etcd.placement_digests, ElementsAre(1, 2));
+  EXPECT_EQ(etcd.jobs.at("job").entries.at(kFormerPlacementKey).value, encode_former_placement({"1 99", 2}));
+  EXPECT_FALSE(etcd.jobs.at("common").entries.contains(kFormerPlacementKey));
+  EXPECT_THAT(coordinator->publisher.get_unadopted_ids(), IsEmpty());
+}
+
+TEST_F(ForkTest, CoordinatorFromTheForkKeepsTheDivergedPlacementToo) {
+  etcd.extend_placement(99);
+  add_sealed_job("job", 8);
+  return_to_grown_cluster(0);
+  EXPECT_EQ(etcd.jobs.at("job").entries.at(kFormerPlacementKey).value, encode_former_placement({"1 99", 2}));
+  EXPECT_FALSE(etcd.jobs.at("common").entries.contains(kFormerPlacementKey));
+}
+
+// Release 0.5.0 replaced the placement of a fork without keeping it.
+TEST_F(ForkTest, JobUnderAnUnknownPlacementIsKeptButNotAdoptedUntilItsTombstone) {
+  StoreContent content = cluster.nodes[0].log.content;
+  RecordChanges changes;
+  content.records.merge_job({{.id = 8, .name = "job", .placement_digest = 99}, {{kHeadKey, {1, "head"}}}},
+                            changes);
+  cluster.nodes[0].replace_disk(content);
+  etcd = grown_etcd;
+  coordinator = cluster.elect_coordinator(1);
+  EXPECT_TRUE(cluster.publish_all(*coordinator));
+  EXPECT_THAT(etcd.jobs, ElementsAre(Key("common")));
   EXPECT_THAT(coordinator->publisher.get_unadopted_ids(), ElementsAre(8));
   EXPECT_EQ(coordinator->publisher.make_result("job").job_id, 0);
   EXPECT_NE(cluster.nodes[2].log.content.records.find_job(8), nullptr);
   etcd.tombstones[8] = ++etcd.revision;
   EXPECT_TRUE(cluster.publish_all(*coordinator));
   EXPECT_THAT(coordinator->publisher.get_unadopted_ids(), IsEmpty());
+}
+
+TEST(DemotedRecordTest, OutlastsALaterGenerationOnlyAsAFinalDeletionOrAsTheSealOfTheSameParts) {
+  const auto make_job = [](Generation generation, RecordStage stage, const StoredEntries& entries = {}) {
+    return StoredJob{{.id = 7, .generation = generation, .stage = stage, .name = "job"}, entries};
+  };
+  const auto outlasts = [](const StoredJob& demoted, const StoredJob& later) {
+    EXPECT_NE(compute_job_change(&later, demoted).has_value(),
+              compute_job_change(&demoted, later).has_value());
+    return compute_job_change(&later, demoted).has_value();
+  };
+  using enum RecordStage;
+  StoredJob tombstone = make_job(kDemotedGeneration, kDeleted);
+  EXPECT_FALSE(outlasts(tombstone, make_job({}, kSealed)));
+  tombstone.header.end_id = kFinalDeletionId;
+  EXPECT_TRUE(outlasts(tombstone, make_job({}, kSealed)));
+  EXPECT_FALSE(outlasts(tombstone, make_job({}, kDeleted)));
+  const StoredJob sealed =
+      make_job(kDemotedGeneration, kSealed, {{"part/1", {5, "a"}}, {"part/2", {6, "b"}}});
+  EXPECT_TRUE(outlasts(sealed, make_job({}, kUploading, {{"part/1", {9, "a"}}})));
+  EXPECT_FALSE(outlasts(sealed, make_job({}, kUploading, {{"part/1", {9, "c"}}})));
+  EXPECT_FALSE(outlasts(sealed, make_job({}, kSealed)));
 }
 
 TEST_F(ForkTest, LaterNodesRefuseTheRecordsOfTheFork) {

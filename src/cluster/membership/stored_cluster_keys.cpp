@@ -1,6 +1,7 @@
 #include "cluster/membership/stored_cluster_keys.h"
 
 #include "cluster/membership/records.h"
+#include "cluster/membership/upgrade.h"
 
 namespace dfamin {
 
@@ -15,7 +16,7 @@ MemberList decode_member_list(const std::string& value) { return nlohmann::json:
 
 bool is_stored_cluster_key(const std::string& key) {
   const auto has_prefix = [&](const char* prefix) { return key.starts_with(prefix); };
-  return key == kRetirementKey ||
+  return key == kRetirementKey || key == kLegacyUpgradeKey ||
          std::ranges::any_of(std::array{kNodePrefix, kRemovedPrefix, kPendingPrefix, kDrainedPrefix},
                              has_prefix);
 }

@@ -65,6 +65,9 @@ void VoterDiscovery::observe_view(const ClusterView& view, const EtcdHistory& hi
     if (node.voter && !view.desired_voters.contains(node_id)) departing_voters.insert(node_id);
   }
   adopt_voters(std::move(voters), departing_voters);
+  const auto has_joined = [&](const NodeAddress& voter) { return view.is_healthy(voter.id); };
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::all_of(diverged_voters_.addresses, has_joined)) diverged_voters_ = {};
 }
 
 void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& view) {

@@ -35,6 +35,19 @@ Generation RevisionOffset::get_generation() const {
   return {start_revisions_.empty() ? 0 : get_generation_counter(start_revisions_.back()), nonce_};
 }
 
+std::optional<Revision> RevisionOffset::find_divergence(
+    const std::vector<Revision>& other_start_revisions) const {
+  const auto [own, other] = std::ranges::mismatch(start_revisions_, other_start_revisions);
+  if (other == other_start_revisions.end())
+    return own == start_revisions_.end() ? std::nullopt : std::optional(*own);
+  return translate_number(get_number(own == start_revisions_.end() ? *other : std::min(*own, *other)));
+}
+
+Revision RevisionOffset::translate_number(std::int64_t number) const {
+  const auto next = std::ranges::upper_bound(start_revisions_, number, {}, get_number);
+  return next == start_revisions_.begin() ? number : *(next - 1) - get_number(*(next - 1)) + number;
+}
+
 json RevisionOffset::translate_request(json request) const {
   replace_revisions(request, [this](Revision revision) {
     const bool predates_rebuild = nonce_ != 0 && revision < start_revisions_.front();
@@ -45,10 +58,7 @@ json RevisionOffset::translate_request(json request) const {
 
 json RevisionOffset::translate_reply(json reply) const {
   if (start_revisions_.empty()) return reply;
-  replace_revisions(reply, [this](std::int64_t number) {
-    const auto next = std::ranges::upper_bound(start_revisions_, number, {}, get_number);
-    return next == start_revisions_.begin() ? number : *(next - 1) - get_number(*(next - 1)) + number;
-  });
+  replace_revisions(reply, std::bind_front(&RevisionOffset::translate_number, this));
   return reply;
 }
 

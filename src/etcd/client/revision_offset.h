@@ -21,6 +21,13 @@ class RevisionOffset {
 
   Generation get_generation() const;
 
+  const std::vector<Revision>& get_start_revisions() const { return start_revisions_; }
+  /// Returns the first Revision of this database that follows a recovery which only it, or only the database
+  /// with `other_start_revisions`, has been through.
+  std::optional<Revision> find_divergence(const std::vector<Revision>& other_start_revisions) const;
+
+  /// Returns the Revision of one of etcd's own numbers.
+  Revision translate_number(std::int64_t number) const;
   /// Replaces the revisions in `request` by etcd's own numbers.
   nlohmann::json translate_request(nlohmann::json request) const;
   /// The inverse.

@@ -7,7 +7,6 @@
 #include "etcd/client/etcd_gateway.h"
 #include "etcd/client/mirror_snapshot.h"
 #include "etcd/supervisor/identity_marker.h"
-#include "etcd/supervisor/legacy_start.h"
 
 namespace dfamin {
 namespace {
@@ -22,17 +21,11 @@ constexpr auto kVoteTimeout = 10s;
 /// Two rounds of voter discovery, in which the nodes of a later membership contact this one.
 constexpr auto kDiscoveryDuration = 5s;
 
-/// `cluster up` gives all nodes one host 127.X.Y.1 and one directory, so they are rolled back together.
+}  // namespace
+
 bool is_local_cluster(const NodeConfig& config) {
   return config.address.host.starts_with("127.") && config.address.host.ends_with(".1");
 }
-
-bool lacks_intact_voter(const MemberObservation& observation) {
-  return observation.self.disk != DiskState::kIntact &&
-         std::ranges::count(observation.peers, DiskState::kIntact, &VoterReport::disk) == 0;
-}
-
-}  // namespace
 
 EtcdSupervisor::EtcdSupervisor(const SupervisorContext& context, Transport& transport)
     : context_(context),
@@ -167,8 +160,6 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
     case MemberAction::kWait:
       return log_wait_reason(reason);
     case MemberAction::kRestart:
-      if (lacks_intact_voter(observation) && !is_local_cluster(context_.config))
-        write_file_atomically(files_.etcd_directory / kPossibleForkMarker, "");
       return member_.restart_process();
     case MemberAction::kLeave:
       leave_cluster();

@@ -8,6 +8,9 @@
 
 namespace dfamin {
 
+/// `cluster up` gives all nodes one host 127.X.Y.1 and one directory, so they are rolled back together.
+bool is_local_cluster(const NodeConfig& config);
+
 struct SupervisorContext {
   const NodeConfig& config;
   EtcdClient& etcd;

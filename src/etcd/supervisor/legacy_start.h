@@ -6,11 +6,6 @@
 
 namespace dfamin {
 
-/// In the etcd directory of a member that started although no voter was intact. All may have been rolled back
-/// to before a growth, so the node rebuilds etcd once the records are stored, which gives it another cluster
-/// ID.
-inline constexpr const char* kPossibleForkMarker = "possible-fork";
-
 /// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.
 /// `peers` are the reports of the other nodes that answered; none has a leader.
 ///

@@ -226,9 +226,10 @@ void LocalMember::erase_directory() {
   revoke_marker(files_);
   update_report(
       [](VoterReport& report) { report = {.node_id = report.node_id, .incarnation = report.incarnation}; });
-  // An earlier one remains only while it has jobs that nothing else has.
+  // An earlier one remains only while it has jobs that nothing else has. A rebuilt one has none.
   if (const std::filesystem::path database = files_.etcd_directory / "member/snap/db";
-      std::filesystem::is_regular_file(database) && !std::filesystem::exists(files_.discarded_database)) {
+      generation_.nonce == 0 && std::filesystem::is_regular_file(database) &&
+      !std::filesystem::exists(files_.discarded_database)) {
     std::filesystem::rename(database, files_.discarded_database);
     sync_directory(config_.data_directory);
   }

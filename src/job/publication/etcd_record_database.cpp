@@ -126,12 +126,8 @@ DatabaseSnapshot EtcdRecordDatabase::read_records(const DatabaseQuery& query, co
       if (!result.entries.at(index).empty()) snapshot.jobs.push_back(read_job(result, index, known));
     }
     for (std::size_t index = first_tombstone_index; index < cluster_index; ++index) {
-      for (const KeyValue& entry : result.entries.at(index)) {
-        snapshot.jobs.push_back({{{.id = decode_tombstone_id(entry.key),
-                                   .stage = RecordStage::kDeleted,
-                                   .revision = entry.mod_revision,
-                                   .keeps_fragments = is_keeping_fragments(entry)}}});
-      }
+      for (const KeyValue& entry : result.entries.at(index))
+        snapshot.jobs.push_back({decode_stored_tombstone(entry)});
     }
     if (is_last) {
       latest_change_revision_ =
@@ -273,7 +269,7 @@ void EtcdRecordDatabase::restore_tombstone(const JobRestoration& restoration) {
   const JobHeader& header = restoration.job.header;
   std::vector<Compare> conditions;
   std::vector<Operation> operations = make_restoration_markers();
-  operations.push_back(make_tombstone(header.id, header.name, header.keeps_fragments));
+  operations.push_back(make_tombstone_operation(header));
   if (!header.name.empty()) {
     const JobKeys keys(header.name);
     conditions.push_back(compare_mod_revision(keys.record, restoration.expected_revisions.at(kHeadKey)));

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "job/records/job_lifecycle.h"
+#include "records/record_order.h"
 #include "storage/placement_log.h"
 
 namespace dfamin {
@@ -42,6 +43,7 @@ std::vector<KeyMapping> list_stored_keys(const JobKeys& keys) {
   return {{kHeadKey, keys.record},
           {kProgressKey, keys.progress},
           {"hash-key", keys.hash_key},
+          {kFormerPlacementKey, keys.former_placement},
           {"symbol-hash", keys.symbol_hash},
           {"refused-input", keys.refused_input},
           {"ambiguous-digest", keys.ambiguous_digest},
@@ -75,11 +77,23 @@ StoredJob decode_stored_head(const KeyValue& head) {
   if (record.has_ended()) {
     header.end_id = mix_bits(std::bit_cast<std::uint64_t>(record.finished_at) + header.has_result) | 1;
     header.end_revision = job.revision;
-    header.keeps_fragments = may_share_id(record);
+    header.keeps_fragments = record.may_be_forked || record.shares_id || may_share_id(record);
   }
   // Encoded anew if decode_job has derived fields from the create_revision.
   return {std::move(header),
           {{kHeadKey, {job.revision, is_portable_head(head) ? head.value : encode_record(record)}}}};
+}
+
+StoredJob decode_stored_tombstone(const KeyValue& tombstone) {
+  return {{.id = decode_tombstone_id(tombstone.key),
+           .stage = RecordStage::kDeleted,
+           .revision = tombstone.mod_revision,
+           .end_id = is_final_tombstone(tombstone) ? kFinalDeletionId : 0,
+           .keeps_fragments = is_keeping_fragments(tombstone)}};
+}
+
+Operation make_tombstone_operation(const JobHeader& header) {
+  return make_tombstone(header.id, header.name, header.keeps_fragments, header.end_id == kFinalDeletionId);
 }
 
 Operation make_entry_operation(const StoredJob& job, const std::string& key) {
@@ -111,8 +125,7 @@ std::vector<std::vector<std::string>> group_entry_keys(const StoredJob& job) {
 }
 
 std::vector<std::vector<Operation>> make_import_operations(const StoredJob& job) {
-  if (job.header.stage == RecordStage::kDeleted)
-    return {{make_tombstone(job.header.id, job.header.name, job.header.keeps_fragments)}};
+  if (job.header.stage == RecordStage::kDeleted) return {{make_tombstone_operation(job.header)}};
   std::vector<std::vector<Operation>> transactions;
   for (const std::vector<std::string>& keys : group_entry_keys(job)) {
     std::vector<Operation>& operations = transactions.emplace_back();

@@ -35,6 +35,9 @@ bool is_portable_head(const KeyValue& head);
 
 /// Returns the job with only its head, and without a generation and a placement digest.
 StoredJob decode_stored_head(const KeyValue& head);
+/// The result has no generation.
+StoredJob decode_stored_tombstone(const KeyValue& tombstone);
+Operation make_tombstone_operation(const JobHeader& header);
 
 /// Returns the put of the entry `key` of `job`. An unfinished job loses its epoch, and its next one gets a
 /// number above any that the writes which etcd has lost may have used.

@@ -13,6 +13,12 @@ namespace {
 std::string get_id_lock_key(JobId job_id) { return fmt::format("job/id/{:016x}", job_id); }
 
 constexpr const char* kKeepsFragmentsField = "keeps_fragments";
+constexpr const char* kIsFinalField = "is_final";
+
+/// Without parsing, so that a damaged value stops no publication.
+bool has_true_field(const KeyValue& tombstone, const char* field) {
+  return tombstone.value.find(fmt::format("\"{}\":true", field)) != std::string::npos;
+}
 
 /// An upload with a part or a receipt has been written in this database, so it owns its ID.
 bool has_uploaded_data(EtcdClient& etcd, const JobKeys& keys) {
@@ -75,16 +81,18 @@ std::optional<Job> insert_job(EtcdClient& etcd, const std::string& name, JobId j
 
 std::string get_tombstone_key(JobId job_id) { return fmt::format("{}{:016x}", kTombstonePrefix, job_id); }
 
-Operation make_tombstone(JobId job_id, const std::string& name, bool keeps_fragments) {
+Operation make_tombstone(JobId job_id, const std::string& name, bool keeps_fragments, bool is_final) {
   nlohmann::json value{{"name", name}};
   if (keeps_fragments) value[kKeepsFragmentsField] = true;
+  if (is_final) value[kIsFinalField] = true;
   return make_put(get_tombstone_key(job_id), encode_record(value));
 }
 
 bool is_keeping_fragments(const KeyValue& tombstone) {
-  // Without parsing, so that a damaged value stops no publication.
-  return tombstone.value.find(fmt::format("\"{}\":true", kKeepsFragmentsField)) != std::string::npos;
+  return has_true_field(tombstone, kKeepsFragmentsField);
 }
+
+bool is_final_tombstone(const KeyValue& tombstone) { return has_true_field(tombstone, kIsFinalField); }
 
 bool may_share_id(const JobRecord& record) {
   return record.digest_formula == DigestFormula::kSeeded && record.submitted_at == 0;
@@ -139,13 +147,15 @@ Job create_job(EtcdClient& etcd, const std::string& name, JobId job_id, const Jo
   }
 }
 
-bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions) {
+bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions, bool keeps_fragments) {
   const JobKeys keys(job.name);
-  const bool keeps_fragments = may_share_id(job.record) && !has_uploaded_data(etcd, keys);
+  keeps_fragments |= job.record.shares_id || (may_share_id(job.record) && !has_uploaded_data(etcd, keys));
+  // A release before 0.5.0 took the ID from the revision, and stored no `hash_key`.
+  const bool is_final = job.record.submitted_at > 0 && job.record.hash_key != RowHashKey{};
   Transaction transaction{std::move(conditions), keys.make_deletions()};
   transaction.conditions.push_back(keys.compare_exists(job));
   transaction.on_success.insert(transaction.on_success.end(),
-                                {make_tombstone(job.id, job.name, keeps_fragments),
+                                {make_tombstone(job.id, job.name, keeps_fragments, is_final),
                                  make_delete(get_id_lock_key(job.id)), make_change_marker()});
   return etcd.commit_transaction(transaction).succeeded;
 }

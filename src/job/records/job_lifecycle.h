@@ -11,10 +11,14 @@ namespace dfamin {
 inline constexpr const char* kTombstonePrefix = "job/tombstone/";
 
 std::string get_tombstone_key(JobId job_id);
-Operation make_tombstone(JobId job_id, const std::string& name, bool keeps_fragments = false);
+/// With `is_final`, it also deletes the job in any other history of the cluster.
+Operation make_tombstone(JobId job_id, const std::string& name, bool keeps_fragments = false,
+                         bool is_final = false);
 JobId decode_tombstone_id(const std::string& key);
 /// Returns the `keeps_fragments` of make_tombstone.
 bool is_keeping_fragments(const KeyValue& tombstone);
+/// Returns the `is_final` of make_tombstone.
+bool is_final_tombstone(const KeyValue& tombstone);
 
 /// Whether `record` may be what a diverged database of release 0.3.0 or earlier has of an accepted job: only
 /// its creation, under an ID that another job has in the right database.
@@ -35,8 +39,9 @@ Job create_job(EtcdClient& etcd, const std::string& name, JobId job_id,
                std::optional<JobId> replaced_job_id = std::nullopt);
 
 /// Replaces all keys of `job` with its tombstone if it exists and `conditions` hold, and returns whether it
-/// did.
-bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions = {});
+/// did. The tombstone keeps the fragments if another job may need them, and always with `keeps_fragments`.
+bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions = {},
+               bool keeps_fragments = false);
 
 /// Returns those of `job_ids` that have neither a record nor a tombstone that deletes their fragments.
 std::set<JobId> find_unrecorded_ids(EtcdClient& etcd, std::set<JobId> job_ids);

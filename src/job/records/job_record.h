@@ -168,6 +168,9 @@ struct JobRecord {
   bool requires_job_id = false;       ///< JobService::create_job made it, so its ID identifies its input.
   /// False until a key under JobKeys::refusal_prefix is written, if that precedes the job's start.
   bool may_have_refusals = true;
+  /// Another history of the cluster may have this job at another stage. So its end frees no input or result.
+  bool may_be_forked = false;
+  bool shares_id = false;  ///< With a job of a discarded database. So its deletion frees nothing either.
   JobSpecification specification;
   std::uint32_t attempt = 1;
   std::uint32_t rejection_count = 0;  ///< Of attempts that failed verification. Selects the seed.
@@ -380,7 +383,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     specification, attempt, rejection_count, plan, memory, retry_at, is_requeued, interruption, recoveries,
     recovery_count, result, result_version, minimal_shape, reachable_state_count, digest, created_at,
     submitted_at, started_at, finished_at, excluded_nodes, requeued_seconds, epoch_number, requires_job_id,
-    may_have_refusals, deferred_at, has_overtaken)
+    may_have_refusals, deferred_at, has_overtaken, may_be_forked, shares_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeDelay, node, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,

@@ -91,6 +91,7 @@ JobKeys::JobKeys(const std::string& name)
       ended_upload_prefix("job/ended-upload/" + name + "/"),
       symbol_hash("scrubbed/job/symbols/" + name),
       symbol_content_prefix("job/symbols/" + name + "/"),
+      former_placement(kFormerPlacementPrefix + name),
       part_prefix("job/part/" + name + "/"),
       receipt_prefix("job/receipt/" + name + "/") {
   validate_job_name(name);
@@ -106,7 +107,8 @@ std::string JobKeys::get_receipt_prefix(StateNumber part_first_state) const {
 
 std::vector<Operation> JobKeys::make_deletions() const {
   std::vector<Operation> operations;
-  for (const std::string* key : {&record, &progress, &activity, &idle_time, &hash_key, &symbol_hash})
+  for (const std::string* key :
+       {&record, &progress, &activity, &idle_time, &hash_key, &former_placement, &symbol_hash})
     operations.push_back(make_delete(*key));
   for (const std::string* prefix :
        {&refusal_prefix, &ended_upload_prefix, &symbol_content_prefix, &part_prefix, &receipt_prefix})

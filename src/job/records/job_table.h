@@ -21,6 +21,8 @@ inline constexpr const char* kLatestUploadKey = "job/latest-upload";
 static_assert(std::string_view(kRecordPrefix).starts_with(kMirroredPrefix));
 static_assert(std::string_view(kProgressPrefix).starts_with(kScrubbedPrefix));
 
+inline constexpr const char* kFormerPlacementPrefix = "mirrored/storage/former-placement/";
+
 inline Operation make_change_marker() { return make_put(kLatestChangeKey, encode_record({})); }
 inline Operation make_upload_marker() { return make_put(kLatestUploadKey, encode_record({})); }
 
@@ -67,6 +69,7 @@ struct JobKeys {
   std::string ended_upload_prefix;  ///< Only release 0.4.0 wrote it.
   std::string symbol_hash;
   std::string symbol_content_prefix;  ///< By hash.
+  std::string former_placement;       ///< See base/former_placement.h.
   std::string part_prefix;
   std::string receipt_prefix;
 };

@@ -7,9 +7,10 @@ import time
 
 import pytest
 from support.cluster_steps import replace_directory, request_recovery
-from support.job_steps import assert_downloads, complete_job
+from support.job_steps import assert_downloads, complete_job, create_job, list_jobs
 from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster
+from support.pause_points import JobPause
 
 
 def recover_from(cluster, node_id):
@@ -49,17 +50,18 @@ def test_recovery_adopts_the_job_of_a_majority_that_went_on_without_it(tmp_path,
         assert_downloads(cluster, "job", digest)
 
 
-def test_recoveries_of_two_survivors_end_in_one_cluster_that_names_the_jobs_of_both(tmp_path):
+def test_recoveries_of_two_survivors_end_in_one_cluster_that_has_the_results_of_both(tmp_path, small_input):
     with MachineCluster(tmp_path, 2) as cluster:
         cluster.start_all()
         for node_id in range(2):
             recover_from(cluster, node_id)
-            cluster.run("create", f"job-{node_id}")
+            _, digest = complete_job(cluster, f"job-{node_id}", small_input)
         cluster.start_processes([0])
         cluster.run_operator("wait", "--min-nodes", 2)
         # Each survivor has placed its segments without the other.
-        wait_until(lambda: all(name in str([cluster.run_json("jobs"), cluster.get_status()["problems"]])
-                               for name in ("job-0", "job-1")))
+        wait_until(lambda: set(list_jobs(cluster)) == {"job-0", "job-1"})
+        for name in ("job-0", "job-1"):
+            assert_downloads(cluster, name, digest)
 
 
 @pytest.mark.parametrize("state", ["running", "paused", "rebooted"])
@@ -179,6 +181,54 @@ def test_fork_is_rebuilt_if_the_later_voters_are_no_quorum(tmp_path, small_input
         cluster.start_all()
         assert {job["name"] for job in cluster.run_json("jobs")} == {"job", "later"}
         assert_downloads(cluster, "job", digest)
+
+
+def set_upload_expiry(cluster, node_ids, seconds):
+    for path in (cluster.get_machine(node_id) / "node.toml" for node_id in node_ids):
+        path.write_text(re.sub(r"(upload_expiry_seconds =) \d+", rf"\1 {seconds}", path.read_text()))
+
+
+def test_fork_frees_nothing_that_the_grown_cluster_needs_and_keeps_its_promises(tmp_path, small_input):
+    """A code of 1 + 2 tolerates two losses among five nodes too, so the later ones get none of the inputs."""
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "deleted", small_input)
+        id_options = {name: create_job(cluster, name) for name in ("expired", "sealed")}
+        for name, id_option in id_options.items():
+            cluster.run("upload", name, small_input, *id_option)
+        with JobPause("completed") as pause, JobPause("expired"):
+            cluster.run("submit", "completed", small_input, "--workers", 1)
+            pause.wait_until_reached(cluster)
+            cluster.start_all()
+            cluster.stop_processes(range(3))
+            for node_id in range(3):
+                shutil.copytree(cluster.get_machine(node_id), tmp_path / f"image-{node_id}",
+                                ignore=shutil.ignore_patterns("formed-*"))
+            old_client_config = cluster.config_file.read_text()
+            cluster.start_all()
+            cluster.grow_to(5)
+            cluster.run("submit", "expired", *id_options["expired"])
+            cluster.stop_processes([0, 1])
+            cluster.run("status", "expired")  # Both later nodes have synced it.
+            cluster.stop_processes([2, 3, 4])
+        for node_id in range(3):
+            replace_directory(tmp_path / f"image-{node_id}", cluster.get_machine(node_id))
+        client_config = cluster.config_file.read_text()
+        cluster.config_file.write_text(old_client_config)
+        cluster.start_processes(range(3))
+        cluster.run("wait", "completed")
+        cluster.run("delete", "deleted")
+        cluster.run("submit", "sealed", "--wait", *id_options["sealed"])
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        set_upload_expiry(cluster, range(3), 1)
+        cluster.start_processes(range(3))
+        wait_until(lambda: "expired" not in list_jobs(cluster))
+        cluster.config_file.write_text(client_config)
+        cluster.start_all()
+        wait_until(lambda: set(list_jobs(cluster)) == {"completed", "expired", "sealed"})
+        for name in ("completed", "expired", "sealed"):
+            cluster.run("wait", name)
+            assert_downloads(cluster, name, digest)
 
 
 def roll_back_first_nodes(cluster, input_file):

@@ -11,8 +11,8 @@ import pytest
 from support.cluster_steps import replace_directory
 from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from support.etcd_faults import flip_last_bit, occupy_etcd_port, write_key_to_database
-from support.job_steps import assert_downloads
-from support.local_cluster import BINARY, run_program, wait_until
+from support.job_steps import assert_downloads, list_jobs
+from support.local_cluster import BINARY, PROJECT_DIRECTORY, run_program, wait_until
 from support.machine_cluster import MachineCluster
 
 OLD_BINARY = find_release_binary("0.4.0")
@@ -27,12 +27,28 @@ def start_old_release(cluster, binary=OLD_BINARY):
     cluster.start_all()
 
 
+def run_old_operator(cluster, command, *arguments):
+    run_program(cluster.node_binary, "cluster", command, "--directory", cluster.directory,
+                *map(str, arguments))
+
+
 def complete_old_job(cluster, name, input_file, binary=OLD_BINARY):
     run_program(binary, "submit", name, input_file, "--wait", env=cluster.environment)
 
 
 def assert_has_job(cluster, name):
     assert_downloads(cluster, name, cluster.run_json("status", name)["digest"])
+
+
+def wait_for_results(cluster, *names):
+    """Until they are rescued, the jobs are absent or unfinished."""
+    wait_until(lambda: all(list_jobs(cluster).get(name, (0, ""))[1] == "complete" for name in names))
+    for name in names:
+        assert_has_job(cluster, name)
+
+
+def wait_for_discarded_databases(cluster):
+    wait_until(lambda: not list(cluster.root.glob("machine-*/data/etcd-discarded.db")))
 
 
 def upgrade_fork(cluster):
@@ -80,37 +96,80 @@ def test_migrated_node_from_before_the_growth_erases_no_later_voter(tmp_path, sm
         assert_has_job(cluster, "job")
 
 
-def abandon_recovery(cluster, input_file):
-    """Nodes 1 and 2 complete a job without the recovered node 0. Then all are stopped and upgraded."""
+def test_fork_that_has_run_with_the_old_release_meets_the_running_later_voters(tmp_path, small_input):
+    """Its etcd would have their cluster ID, and its job has another placement log."""
+    with MachineCluster(tmp_path, 1) as cluster:
+        start_old_release(cluster)
+        cluster.stop_processes([0], signal.SIGTERM)
+        shutil.copytree(cluster.get_machine(0), tmp_path / "image", ignore=shutil.ignore_patterns("formed-*"))
+        old_client_config = cluster.config_file.read_text()
+        cluster.start_all()
+        cluster.grow_to(3)
+        complete_old_job(cluster, "later", small_input)
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        replace_directory(tmp_path / "image", cluster.get_machine(0))
+        cluster.config_file.write_text(old_client_config)
+        upgrade_fork_with_later_voter_list(cluster)
+        wait_until(lambda: cluster.count_rebuilds())
+        cluster.run("submit", "job", small_input, "--wait")
+        fork_process = cluster.processes[0]
+        os.killpg(fork_process.pid, signal.SIGSTOP)
+        cluster.start_processes([1, 2])
+        wait_until(lambda: cluster.get_job_code("later", 1) == 200)
+        os.killpg(fork_process.pid, signal.SIGCONT)
+        cluster.start_all()
+        wait_for_results(cluster, "later", "job")
+
+
+def abandon_recovery(cluster, input_file, removed_nodes=()):
+    """Nodes 1 and 2 complete "job" without the recovered node 0, which completes "survivor" if it has removed
+    them. Then all are stopped and upgraded."""
     start_old_release(cluster)
+    client_config = cluster.config_file.read_text()
     cluster.stop_processes(range(3), signal.SIGTERM)
     run_program(OLD_BINARY, "cluster", "recover", "--config", cluster.get_machine(0) / "node.toml",
                 "--accept-data-loss")
     cluster.start_processes([0])
     wait_until(lambda: cluster.read_saved_revision(0) > 1 << 35)
+    run_old_operator(cluster, "wait", "--min-nodes", 1)
+    for node_id in removed_nodes:
+        run_old_operator(cluster, "remove", node_id)
+    if removed_nodes:
+        complete_old_job(cluster, "survivor", input_file)
     cluster.stop_processes([0], signal.SIGTERM)
+    cluster.config_file.write_text(client_config)
     cluster.start_processes([1, 2])
     complete_old_job(cluster, "job", input_file)
     cluster.stop_processes([1, 2], signal.SIGTERM)
     cluster.node_binary = BINARY
 
 
-def test_survivor_of_an_abandoned_recovery_does_not_replace_the_upgraded_cluster(tmp_path, small_input):
+@pytest.mark.parametrize("removed_nodes", [(), (1, 2)], ids=["kept", "removed"])
+def test_survivor_of_an_abandoned_recovery_joins_the_upgraded_cluster(tmp_path, small_input, removed_nodes):
     with MachineCluster(tmp_path, 3) as cluster:
-        abandon_recovery(cluster, small_input)
+        abandon_recovery(cluster, small_input, removed_nodes)
         cluster.start_processes([1, 2])
-        assert_has_job(cluster, "job")
-        cluster.start_processes([0])
-        wait_until(lambda: "registered at revision" in cluster.read_log(0).rpartition("node_started")[2])
-        time.sleep(6)  # Three intervals of the voter discovery.
-        assert max(cluster.read_saved_revision(node_id) for node_id in (1, 2)) < 1 << 35
-        cluster.run_operator("recover")
+        cluster.run("submit", "upgraded", small_input, "--wait")
         cluster.start_all()
-        assert_has_job(cluster, "job")
+        wait_for_results(cluster, "job", "upgraded", *(["survivor"] if removed_nodes else []))
 
 
-@pytest.mark.parametrize("kept_side", ["majority", "survivor"])
-def test_operator_chooses_between_an_abandoned_recovery_and_the_other_nodes(tmp_path, small_input, kept_side):
+def test_nodes_that_an_abandoned_recovery_has_removed_restore_their_job(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        abandon_recovery(cluster, small_input, (1, 2))
+        cluster.start_processes([0])
+        wait_until(lambda: cluster.get_job_code("survivor", 0) == 200)
+        cluster.start_processes([1, 2])
+        wait_for_results(cluster, "job", "survivor")
+        for node_id in (1, 2):
+            cluster.run_operator("remove", node_id)
+        cluster.stop_processes([1, 2])
+        wait_for_results(cluster, "job", "survivor")
+
+
+@pytest.mark.parametrize("discarded_nodes", [[0], [1, 2]], ids=["survivor", "majority"])
+def test_side_of_an_abandoned_recovery_that_the_operator_discards_loses_no_job(tmp_path, small_input,
+                                                                               discarded_nodes):
     with MachineCluster(tmp_path, 3) as cluster:
         abandon_recovery(cluster, small_input)
         cluster.start_processes([0])
@@ -119,19 +178,12 @@ def test_operator_chooses_between_an_abandoned_recovery_and_the_other_nodes(tmp_
         cluster.wait_for_problem("side to discard")
         time.sleep(6)  # Three intervals of the voter discovery.
         assert {cluster.get_job_code("job", node_id) for node_id in range(3)} <= {200, 503}
-        discarded_nodes = [0] if kept_side == "majority" else [1, 2]
         cluster.stop_processes(discarded_nodes)
         for node_id in discarded_nodes:
-            shutil.rmtree(cluster.get_machine(node_id) / "data/etcd")
+            (cluster.get_machine(node_id) / "data/etcd/superseded").touch()
             (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
-        if kept_side == "majority":
-            wait_until(lambda: cluster.get_job_code("job", 1) == 200)
-            cluster.start_all()
-            assert_has_job(cluster, "job")
-        else:
-            cluster.start_processes(discarded_nodes)
-            cluster.run_operator("wait", "--min-nodes", 3)
-            assert cluster.run_json("jobs") == []
+        cluster.start_all()
+        wait_for_results(cluster, "job")
 
 
 def test_voter_that_is_restored_during_a_rolling_upgrade_loses_no_job(tmp_path, small_input):
@@ -190,6 +242,27 @@ def test_backup_of_the_old_release_is_restored_after_a_rebuild(tmp_path, small_i
         assert_has_job(cluster, "job")
 
 
+def test_documented_change_of_etcd_can_be_undone(tmp_path, small_input):
+    """The operator ignores that the procedure with an outage needs release 0.5.0."""
+    def rename_directories(name, new_name):
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        for directory in tmp_path.glob("machine-*/data"):
+            (directory / name).rename(directory / new_name)
+
+    procedure = (PROJECT_DIRECTORY / "docs/reference/upgrades.md").read_text()
+    assert "rename `data/etcd` to `data/etcd.previous`" in procedure
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_old_release(cluster)
+        complete_old_job(cluster, "job", small_input)
+        rename_directories("etcd", "etcd.previous")
+        cluster.node_binary = BINARY
+        cluster.start_processes(range(3))
+        cluster.wait_for_problem("empty data directory")
+        rename_directories("etcd.previous", "etcd")
+        cluster.start_all()
+        assert_has_job(cluster, "job")
+
+
 def cut_log_after(machine, text):
     """Removes the records of the Raft log that follow the one with `text`, as if etcd had been killed before
     its next write. The commit index that includes an entry is always in a later record."""
@@ -218,20 +291,20 @@ def recover_from_killed_voter(cluster, binary, input_file):
         (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
 
 
-def add_diverged_voters(cluster):
+def add_diverged_voters(cluster, node_ids):
     """A node of 0.3.0 that happens to call a diverged member stays stuck until it is restarted."""
-    def has_three_voters():
+    def has_all_voters():
         members = (cluster.call_etcd(0, "cluster/member/list", {}) or {}).get("members", [])
-        return sum(not member.get("isLearner") for member in members) == 3
+        return sum(not member.get("isLearner") for member in members) == 1 + len(node_ids)
 
     def restart_and_wait():
-        cluster.stop_processes([1, 2], signal.SIGTERM)
-        for node_id in (1, 2):
+        cluster.stop_processes(set(node_ids) & set(cluster.processes), signal.SIGTERM)
+        for node_id in node_ids:
             (cluster.get_machine(node_id) / "data/cluster/state.json").unlink(missing_ok=True)
-        cluster.start_processes([1, 2])
+        cluster.start_processes(node_ids)
         deadline = time.monotonic() + 20
-        wait_until(lambda: has_three_voters() or time.monotonic() > deadline)
-        return has_three_voters()
+        wait_until(lambda: has_all_voters() or time.monotonic() > deadline)
+        return has_all_voters()
 
     wait_until(restart_and_wait)
 
@@ -255,7 +328,7 @@ def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_p
             cluster.start_processes(range(3))
             for name in names[1:]:
                 complete_old_job(cluster, name, inputs[name], binary)
-        add_diverged_voters(cluster)
+        add_diverged_voters(cluster, [1, 2])
         assert get_revision(cluster, 0) > get_revision(cluster, 1) + len(names)
         cluster.stop_processes(range(3), signal.SIGTERM)
 
@@ -267,14 +340,50 @@ def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_p
             for name in names[3:]:  # These are empty uploads here, some with the ID of another job.
                 cluster.run("delete", name)
         cluster.start_processes({0, 1, 2} - set(cluster.processes))
-        wait_until(lambda: "event=rebuild_finished" in cluster.read_log(0))
+        wait_for_results(cluster, *names)
         cluster.start_all()
         assert sorted(job["name"] for job in cluster.run_json("jobs")) == sorted(names)
         for name in names:
-            cluster.run("wait", name)  # The other databases have the seal of "uploaded", so it runs again.
             expected = dfamin.run_json("minimize", inputs[name], "-o", tmp_path / "expected.dfa")
             assert_downloads(cluster, name, expected["digest"])
-        wait_until(lambda: not list(tmp_path.glob("machine-*/data/etcd-discarded.db")))
+        wait_for_discarded_databases(cluster)
+
+
+def test_job_that_only_the_survivor_has_completed_stays_complete_under_another_placement(tmp_path, small_input):
+    binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
+    with MachineCluster(tmp_path, 3) as cluster:
+        recover_from_killed_voter(cluster, binary, small_input)
+        cluster.start_processes([0])
+        for node_id in (1, 2):
+            run_old_operator(cluster, "remove", node_id)
+        complete_old_job(cluster, "uploaded", small_input, binary)  # The other databases get only its seal.
+        wait_until(lambda: not list(cluster.get_machine(0).glob("data/fragments/*-0-*.pack")))  # Its input.
+        for node_id in (3, 4):
+            run_old_operator(cluster, "add", cluster.get_host(node_id), *cluster.options)
+        add_diverged_voters(cluster, [3, 4])
+        assert get_revision(cluster, 0) > get_revision(cluster, 3)
+        cluster.stop_processes([0, 3, 4], signal.SIGTERM)
+        cluster.node_binary = BINARY
+        cluster.start_processes([0, 3, 4])
+        wait_for_results(cluster, "first", "uploaded")
+        wait_for_discarded_databases(cluster)
+        assert "event=job_rescued job=uploaded" in cluster.read_log(0)
+
+
+def test_two_voters_that_differ_lose_no_job_in_the_upgrade(tmp_path, small_input):
+    binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
+    with MachineCluster(tmp_path, 3) as cluster:
+        recover_from_killed_voter(cluster, binary, small_input)
+        with occupy_etcd_port(cluster, 1):
+            cluster.start_processes([0, 1])
+            complete_old_job(cluster, "job", small_input, binary)
+        add_diverged_voters(cluster, [1])
+        assert get_revision(cluster, 0) > get_revision(cluster, 1)
+        cluster.stop_processes([0, 1], signal.SIGTERM)
+        cluster.node_binary = BINARY
+        cluster.start_processes([1, 0])
+        wait_for_results(cluster, "first", "job")
+        wait_for_discarded_databases(cluster)
 
 
 def rejoin_lagging_voter(cluster, input_file, edit_database=lambda content: content):
@@ -316,7 +425,7 @@ def test_deleted_job_does_not_return_from_a_damaged_lagging_database(tmp_path, s
         wait_until(lambda: re.search("event=(jobs_not_rescued|job_rescued)", cluster.read_log(2)))
         assert "event=job_rescued" not in cluster.read_log(2)
         assert {job["name"] for job in cluster.run_json("jobs")} == {"upload", "kept", "job"}
-        assert "has the jobs deleted" in cluster.wait_for_problem("etcd-discarded.db on node 2")
+        assert "is damaged" in cluster.wait_for_problem("etcd-discarded.db on node 2")
         (cluster.get_machine(2) / "data/etcd-discarded.db").unlink()
         wait_until(lambda: "etcd-discarded.db" not in str(cluster.get_status()["problems"]))
 

@@ -1,0 +1,10 @@
+# The upgrade lost a job that only the survivor of a recovery of 0.3.0 had completed
+
+Found by a tester, which is a model. The job was `stalled` with a `lost` input, and the only database with its result was deleted.
+
+**Cause.** The rescue skipped a job that the cluster had accepted, whatever its stage. It could not have restored this one anyway, because the placement logs had diverged.
+
+**Fix.** The later stage wins, and the job [keeps its placement log](../../jobs-of-other-histories.md). Two related guesses were replaced. A database that has reached the revision of the upgrade, or is damaged,
+is now kept, and its absent jobs are named; a marker file restores them. And another ID of a rewritten record no longer shows a divergence, because one flipped bit there brought deleted jobs back.
+
+**Test.** `test_job_that_only_the_survivor_has_completed_stays_complete_under_another_placement`, `job_rescue_test.cpp`.
