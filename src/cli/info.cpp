@@ -14,6 +14,7 @@ namespace {
 
 struct InfoOptions : InputOptions {
   TablePaths tables;
+  bool reports_tables = false;
 };
 
 /// Whether the input is one file, and one of several shards.
@@ -61,11 +62,13 @@ nlohmann::ordered_json describe_parts(const Input& input, const InfoOptions& opt
 }
 
 void run_info(const InfoOptions& options) {
-  const bool is_partial = is_partial_shard(options.inputs);
-  const Input input = is_partial ? open_input(options.inputs, options.text)
-                                 : open_local_input(options.inputs, options.text, options.thread_count);
+  const bool is_partial = !options.reports_tables && is_partial_shard(options.inputs);
+  const Input input = is_partial || options.reports_tables
+                          ? open_input(options.inputs, options.text)
+                          : open_local_input(options.inputs, options.text, options.thread_count);
   const std::string table_digest =
       format_digest(get_table_digest(hash_input_tables(input, options.text, options.tables)));
+  if (options.reports_tables) return print_report({{"table_digest", table_digest}}, options.is_json);
   nlohmann::ordered_json report = is_partial     ? describe_partial_shard(input.shard_files[0])
                                   : input.shards ? describe_shards(input)
                                                  : describe_parts(input, options);
@@ -83,6 +86,8 @@ void add_info_command(CLI::App& app) {
       "info", "Validate an automaton or one part or shard, and report its size and digest");
   add_input_options(*command, *options);
   add_table_options(*command, options->tables, "to include in table_digest");
+  command->add_flag("--tables", options->reports_tables,
+                    "Report only table_digest, without reading the rows of parts or shard files");
   command->callback([options] { run_info(*options); });
 }
 

@@ -4,8 +4,10 @@
 #include <CLI/CLI.hpp>
 
 #include "api/status_fields.h"
+#include "automaton/digest.h"
 #include "cli/client_commands.h"
 #include "cli/local_commands.h"
+#include "client/job_tables.h"
 
 namespace dfamin {
 namespace {
@@ -23,8 +25,17 @@ void run_create(const ClientOptions& options) {
   fmt::print("{}\n", report.dump());
 }
 
-void run_status(const ClientOptions& options) {
-  print_status(create_client(options).get_status(options.job_name), options.is_json);
+void run_status(const ClientOptions& options, bool reports_tables) {
+  ApiClient client = create_client(options);
+  const json status = client.get_status(options.job_name);
+  if (!reports_tables) return print_status(status, options.is_json);
+  const JobSymbols symbols = client.get_symbols(options.job_name, status.at("job_id"));
+  const auto [label_table, byte_classes] = decode_job_tables(symbols).rules;
+  print_report({{"job_id", status.at("job_id")},
+                {"table_digest", format_digest(get_table_digest(symbols.hash))},
+                {"has_label_table", label_table || !status.value("shard_count", json()).is_null()},
+                {"has_byte_classes", byte_classes.has_value()}},
+               options.is_json);
 }
 
 void run_jobs(const ClientOptions& options) {
@@ -89,7 +100,7 @@ void add_delete_fragments_command(CLI::App& app) {
 
 std::pair<CLI::App&, ClientOptions&> add_control_command(CLI::App& app, const std::string& name,
                                                          const std::string& description,
-                                                         void (*run)(const ClientOptions&),
+                                                         const std::function<void(const ClientOptions&)>& run,
                                                          bool has_job_argument = true) {
   const auto options = std::make_shared<ClientOptions>();
   CLI::App& command =
@@ -105,7 +116,11 @@ void add_job_control_commands(CLI::App& app) {
   const auto [create_command, create_options] = add_control_command(
       app, "create", "Start a new input, in place of an unsealed one, and print its job ID", run_create);
   add_job_id_option(create_command, create_options, "Use this ID, which makes the command safe to repeat");
-  add_control_command(app, "status", "Report the status of a job", run_status);
+  const auto reports_tables = std::make_shared<bool>();
+  add_control_command(
+      app, "status", "Report the status of a job",
+      [reports_tables](const ClientOptions& options) { run_status(options, *reports_tables); })
+      .first.add_flag("--tables", *reports_tables, "Report only which tables the job has, and their digest");
   add_control_command(app, "jobs", "List all jobs", run_jobs, /*has_job_argument=*/false);
   add_control_command(app, "cancel", "Stop a job that has not ended", run_cancel);
   const auto [command, options] =

@@ -2,10 +2,12 @@
 
 import json
 import os
+import random
 import re
 import signal
 import subprocess
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import count, product
 from pathlib import Path
 
 import pytest
@@ -243,12 +245,189 @@ def test_run_that_resumes_after_midnight_stays_the_earlier_one(start_cluster, di
         assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", TZ="BBB-12") == exit_code
 
 
-def test_next_day_does_not_select_a_job_that_refused_the_input(start_cluster, digests):
-    cluster = start_cluster(1)
-    for name, zone, exit_code in [("a", "AAA+12", 0), ("b", "AAA+12", 2), ("b", "BBB-12", 0)]:
-        path = write_text(Path("input.att"), f"0 1 {name}\n1\n")
-        assert run_nightly(cluster, path, cluster.run_json("info", path)["digest"], "out.att",
-                           TZ=zone) == exit_code
+@pytest.mark.parametrize("job_pattern", ["", "{job}", "{job}-{digest}"])
+def test_correction_may_change_only_the_symbol_names(cluster, job_name, digests, job_pattern):
+    for name, zone in [("a", "AAA+12"), ("b", "AAA+12"), ("a", "AAA+12"), ("b", "BBB-12")]:
+        path = write_text(Path("input.att"), f"0\t1\t{name}\t{name}\n1\n")
+        digest = cluster.run_json("info", path)["digest"]
+        job = job_pattern.format(job=job_name, digest=digest)
+        assert run_nightly(cluster, path, digest, "out.att", job, TZ=zone) == 0
+        assert Path("out.att").read_text() == path.read_text()
+
+
+def test_tables_of_the_job_stay_beside_the_output(cluster, job_name, digests):
+    tables = {"NIGHTLY_LABEL_TABLE": write_text(Path("my labels.csv"), "label,rule_id\n1,2044\n"),
+              "NIGHTLY_BYTE_CLASSES": write_text(Path("my classes.csv"), "byte,symbol\n97,0\n")}
+    outputs = [Path("out.dfa.labels.csv"), Path("out.dfa.classes.csv")]
+    write_text(outputs[1], "of a user")
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
+    assert outputs[1].read_text() == "of a user"
+    for output in ["out.dfa", "out.dfz"]:
+        assert run_nightly(cluster, "1.dfa", digests[1], output, job_name, **tables) == 0
+    assert [path.read_text() for path in outputs] == [path.read_text() for path in tables.values()]
+    assert cluster.run("run", "out.dfz", write_text(Path("payload"), "a")).stdout == "payload: 2044\n"
+    full_digest = cluster.run_json("info", "out.dfz")["full_digest"]
+    assert run_nightly(cluster, "1.dfa", full_digest, "out.dfa", job_name) == 2
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa", job_name) == 0
+    assert not any(path.exists() for path in outputs)
+
+
+def test_rule_ids_of_shard_files_stay_beside_the_output(cluster, job_name, digests):
+    digest = cluster.run_json("generate", "ids", "--states", 1000, "-o", "input.shard")["digest_share"]
+    cluster.run("minimize", "input.shard", "-o", "local.dfa", "--output-label-table", "labels.csv")
+    assert run_nightly(cluster, "input.shard", digest, "out.dfa", job_name) == 0
+    assert Path("out.dfa.labels.csv").read_text() == Path("labels.csv").read_text()
+
+
+def test_later_input_replaces_the_sealed_job_of_an_abandoned_run(cluster, job_name, digests):
+    earlier, later = ([f"{label}.dfa", digests[label], "out.dfa", job_name] for label in range(2))
+    search_path = install_proxy('[ "$1" != status ] || { touch paused; exec sleep 1000; }')
+    with start_nightly(cluster, *earlier, PATH=search_path):
+        wait_until(Path("paused").exists)
+        assert run_nightly(cluster, *later) == 2
+    assert run_nightly(cluster, "absent.dfa", *later[1:]) == 2
+    assert cluster.run_json("status", job_name)["input_digest"] == digests[0]
+    assert [run_nightly(cluster, *arguments) for arguments in (later, earlier)] == [0, 1]
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+
+
+def test_refused_run_keeps_its_order_but_not_its_job_name(cluster, job_name, digests):
+    arguments = ["0.dfa", digests[0], "out.dfa", job_name]
+    assert run_nightly(cluster, "absent.dfa", *arguments[1:]) == 2
+    assert run_nightly(cluster, "absent.dfa", digests[1], "out.dfa", job_name) == 2
+    assert run_nightly(cluster, *arguments) == 0
+    assert run_nightly(cluster, *arguments) == 0
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 1
+
+
+def test_repetition_after_a_kill_of_the_script_alone_publishes(cluster, job_name, digests):
+    arguments = ["0.dfa", digests[0], "out.dfa", job_name]
+    search_path = install_proxy('[ "$1" != submit ] || { touch paused; exec sleep 1000; }')
+    with start_nightly(cluster, *arguments, PATH=search_path) as killed_run:
+        wait_until(Path("paused").exists)
+        killed_run.kill()
+        assert run_nightly(cluster, *arguments) == 0
+
+
+def test_uploaded_run_ends_after_a_kill_that_follows_its_clean_up(cluster, job_name, digests):
+    cluster.run("upload", job_name, "0.dfa")
+    arguments = ["--uploaded", digests[0], "out.dfa", job_name]
+    search_path = install_proxy(f'[ "$1" != delete ] || {{ "{BINARY}" "$@"; exit 124; }}')
+    assert run_nightly(cluster, *arguments, PATH=search_path) == 124
+    assert run_nightly(cluster, *arguments, NIGHTLY_JOB_ID="7") == 2
+    assert run_nightly(cluster, *arguments) == 0
+
+
+def test_state_of_release_0_5_0_keeps_its_meaning(cluster, job_name, digests):
+    job_id = int(cluster.run("create", job_name).stdout)
+    for name, text in {"count": "\n" * 3, "published": "2\n",
+                       f"run-{digests[0]}-": "1 nightly-2020-01-01 0\n",
+                       f"run-{digests[1]}-{job_name}": f"3 {job_name} 0\n3 {job_name} {job_id}\n"}.items():
+        write_text(Path("out.dfa.state", name), text)
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa") == 1
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
+    assert json.loads(Path("out.dfa.json").read_text())["job_id"] == job_id
+
+
+def test_shared_job_is_deleted_only_by_age(cluster, job_name, digests):
+    names = [f"{job_name}-{digest}" for digest in digests]
+    foreign_name = f"other-{names[0]}"
+    cluster.run("submit", foreign_name, "0.dfa", "--wait")
+    for label in range(2):
+        assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", names[label]) == 0
+    assert set(names) <= set(list_job_names(cluster))
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", names[1], NIGHTLY_KEPT_SECONDS="0") == 0
+    assert {*names, foreign_name} - set(list_job_names(cluster)) == {names[0]}
+
+
+# Pauses at the half step PAUSE_STEP: before a command for an even one, and after it for an odd one.
+PAUSING_PROXY = f"""step() {{
+  echo "$1" >> "$STEP_FILE"
+  [ "$(wc -l < "$STEP_FILE")" -eq $((PAUSE_STEP + 1)) ] || return 0
+  touch "$STEP_FILE.paused"
+  while [ -e "$STEP_FILE.paused" ]; do sleep 0.02; done
+}}
+step "$1"; "{BINARY}" "$@"; exit_code=$?; step "$1"; exit $exit_code"""
+
+
+class RunModel:
+    """Attempts of runs on one OUTPUT, of which one at a time is not paused. An input is a label and the only
+    byte that has a symbol, or None for no byte classes. A run is an input and a JOB."""
+
+    def __init__(self, cluster, digests, stack):
+        self.cluster, self.digests, self.stack = cluster, digests, stack
+        self.search_path = install_proxy(PAUSING_PROXY)
+        self.counter = count(1)
+        self.numbers = {}  # Of the runs that have not succeeded.
+        self.paused_attempts = {}
+        self.published_number, self.published_input = 0, None
+
+    def start_attempt(self, run, pause_step):
+        (label, byte), job = run
+        number = next(self.counter)
+        self.numbers.setdefault(run, number)
+        classes = write_text(Path(f"{byte}.csv"), f"byte,symbol\n{byte},0\n") if byte else ""
+        process = self.stack.enter_context(start_nightly(
+            self.cluster, f"{label}.dfa", self.digests[label], "out.dfa", job.format(self.digests[label]),
+            PATH=self.search_path, STEP_FILE=f"steps-{number}", PAUSE_STEP=str(pause_step),
+            NIGHTLY_BYTE_CLASSES=classes))
+        wait_until(lambda: process.poll() is not None or Path(f"steps-{number}.paused").exists())
+        if process.returncode is None:
+            self.paused_attempts[run] = process, Path(f"steps-{number}")
+        self.check_attempt(run, process.returncode, Path(f"steps-{number}"))
+        return process.returncode
+
+    def end_attempt(self, run, is_killed):
+        process, step_file = self.paused_attempts.pop(run)
+        if is_killed:
+            os.killpg(process.pid, signal.SIGKILL)
+        else:
+            Path(f"{step_file}.paused").unlink()
+        self.check_attempt(run, process.wait(TIMEOUT_SECONDS), step_file)
+
+    def check_attempt(self, run, exit_code, step_file):
+        steps, number = step_file.read_text().split(), self.numbers[run]
+        if steps.count("download") == 2 and "checked" not in steps:
+            assert number >= self.published_number or run[0] == self.published_input
+            self.published_number, self.published_input = max(number, self.published_number), run[0]
+            with step_file.open("a") as file:
+                file.write("checked\n")
+        if exit_code is None and steps[-1] == "download":  # It has the lock that other downloads need.
+            return self.end_attempt(run, is_killed=False)
+        if self.published_input:
+            label, byte = self.published_input
+            classes = Path("out.dfa.classes.csv")
+            assert read_table(Path("out.dfa"))[0] == [(label, 0)]
+            assert classes.read_text() == f"byte,symbol\n{byte},0\n" if byte else not classes.exists()
+        if exit_code == 0:
+            assert steps.count("download") == 2
+            del self.numbers[run]
+        elif exit_code == 1:
+            assert number < max(self.published_number, *self.numbers.values())
+        elif exit_code == 2:
+            assert run[1] == "fixed" or "{}" in run[1]  # Different inputs compete for one name.
+        else:
+            assert exit_code in (None, -signal.SIGKILL)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("DFAMIN_NIGHTLY_SEED_COUNT", 3))))
+def test_killed_repeated_and_overlapping_runs_never_publish_an_older_result(start_cluster, digests, seed):
+    generator = random.Random(seed)
+    runs = list(product([(0, 97), (0, 98), (1, None)], generator.sample(["", "fixed", "shared-{}"], 2)))
+    with ExitStack() as stack:
+        model = RunModel(start_cluster(1), digests, stack)
+        for _ in range(24):
+            run = generator.choice(runs)
+            if run in model.paused_attempts:
+                model.end_attempt(run, is_killed=generator.random() < 0.6)
+            else:
+                model.start_attempt(run, pause_step=generator.randrange(20))
+        for run in list(model.paused_attempts):
+            model.end_attempt(run, is_killed=True)
+        for run in sorted(model.numbers, key=model.numbers.get, reverse=True):
+            is_latest = model.numbers[run] >= model.published_number
+            exit_code = model.start_attempt(run, pause_step=-1)
+            assert exit_code == 0 if is_latest else exit_code in (0, 1)
 
 
 def test_clean_up_keeps_unfinished_jobs_and_those_of_live_runs(start_cluster, digests):
