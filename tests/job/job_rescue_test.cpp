@@ -1,6 +1,7 @@
 #include "node/job_rescue.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "job/publication/stored_job_keys.h"
 
@@ -178,6 +179,12 @@ TEST_F(JobRescueTest, DamagedIdOfACancelledUploadRestoresNoDeletedJob) {
   add_discarded_job({JobKeys("upload").record, value, 11, 15});
   add_discarded_job(make_head("deleted", 30, 2000, kComplete));
   EXPECT_THAT(rescue_jobs(), ElementsAre("upload:10"));
+}
+
+// A known issue: a fork that never had the job lacks it too.
+TEST_F(JobRescueTest, JobThatOnlyTheSurvivorHasDeletedStaysDeleted) {
+  add_cluster_job(make_head("deleted", 10, 1000, kComplete));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rescue_jobs(), ElementsAre(":10")), "deleted:10");
 }
 
 }  // namespace

@@ -277,8 +277,9 @@ TEST_F(ForkTest, CoordinatorFromTheForkKeepsTheDivergedPlacementToo) {
 TEST_F(ForkTest, JobUnderAnUnknownPlacementIsKeptButNotAdoptedUntilItsTombstone) {
   StoreContent content = cluster.nodes[0].log.content;
   RecordChanges changes;
-  content.records.merge_job({{.id = 8, .name = "job", .placement_digest = 99}, {{kHeadKey, {1, "head"}}}},
-                            changes);
+  StoredJob job{{.id = 8, .name = "job", .placement_digest = 99}};
+  job.entries[kHeadKey] = {1, "head"};
+  content.records.merge_job(job, changes);
   cluster.nodes[0].replace_disk(content);
   etcd = grown_etcd;
   coordinator = cluster.elect_coordinator(1);

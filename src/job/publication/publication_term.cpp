@@ -256,8 +256,9 @@ std::vector<std::string> PublicationTerm::list_problems() const {
   for (const JobId job_id : publisher_.get_unadopted_ids()) {
     if (problems.size() == kMaxNamedCount) break;
     problems.push_back(fmt::format(
-        "Job {0} with ID {1} is from a fork of this cluster that had other nodes, and cannot be adopted. Its "
-        "data is kept. Submit it again, and free the space with `dfamin delete-fragments {1}`.",
+        "Job {0} with ID {1} is from a fork of this cluster, and cannot be adopted: both of its names are in "
+        "use, or release 0.5.0 has dropped its placement log. Its data is kept. Submit it again. Once you "
+        "have its result, `dfamin delete-fragments {1}` frees the space.",
         publisher_.get_records().find_job(job_id)->header.name, job_id));
   }
   std::map<PublishStatus, std::vector<NodeId>> refusing_nodes;

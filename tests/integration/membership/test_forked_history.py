@@ -8,6 +8,7 @@ import time
 import pytest
 from support.cluster_steps import replace_directory, request_recovery
 from support.job_steps import assert_downloads, complete_job, create_job, list_jobs
+from support.known_issues import KnownIssueError, require_promise
 from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster
 from support.pause_points import JobPause
@@ -246,6 +247,16 @@ def roll_back_first_nodes(cluster, input_file):
     cluster.start_processes(first_ids)
     cluster.run_operator("wait", "--min-nodes", len(first_ids))
     return later_ids
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="nothing that the fork receives shows the growth")
+def test_fork_gives_a_client_from_before_the_growth_no_outdated_answer(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        old_client_config = cluster.config_file.read_text()
+        roll_back_first_nodes(cluster, small_input)
+        cluster.config_file.write_text(old_client_config)
+        status = cluster.run("status", "job", exit_code=None)
+        require_promise("does not exist" not in status.stderr, "the fork denies an accepted job")
 
 
 @pytest.mark.parametrize("start", ["slow_members", "one_voter_first"])

@@ -10,7 +10,7 @@ import time
 import pytest
 from support.cluster_steps import replace_directory
 from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
-from support.etcd_faults import flip_last_bit, occupy_etcd_port, write_key_to_database
+from support.etcd_faults import flip_last_bit, occupy_etcd_port, raise_etcd_revision, write_key_to_database
 from support.job_steps import assert_downloads, list_jobs
 from support.local_cluster import BINARY, PROJECT_DIRECTORY, run_program, wait_until
 from support.machine_cluster import MachineCluster
@@ -119,6 +119,41 @@ def test_fork_that_has_run_with_the_old_release_meets_the_running_later_voters(t
         os.killpg(fork_process.pid, signal.SIGCONT)
         cluster.start_all()
         wait_for_results(cluster, "later", "job")
+
+
+def complete_old_job_with_id(cluster, name, input_file, job_id):
+    """An idle cluster writes nothing to etcd, and the ID is the revision of the creation."""
+    raise_etcd_revision(cluster, job_id - 1 - get_revision(cluster, 0))
+    complete_old_job(cluster, name, input_file)
+
+
+def test_job_whose_id_another_has_returns_when_that_is_deleted(tmp_path, small_input, dfamin):
+    job_id = 200
+    dfamin.run("generate", "counter", "--states", 100, "-o", tmp_path / "other.dfa")
+    with MachineCluster(tmp_path, 1) as cluster:
+        start_old_release(cluster)
+        cluster.stop_processes([0], signal.SIGTERM)
+        machine = cluster.get_machine(0)
+        replace_directory(machine / "data", tmp_path / "backup")
+        cluster.start_all()
+        complete_old_job_with_id(cluster, "job", small_input, job_id)
+        cluster.stop_processes([0], signal.SIGTERM)
+        (machine / "data").rename(tmp_path / "other-side")
+        replace_directory(tmp_path / "backup", machine / "data")
+        cluster.start_all()
+        complete_old_job_with_id(cluster, "other", tmp_path / "other.dfa", job_id)
+        cluster.stop_processes([0], signal.SIGTERM)
+        # As if this node had been on both sides.
+        (tmp_path / "other-side/etcd/member/snap/db").rename(machine / "data/etcd-discarded.db")
+        for pack in tmp_path.glob("other-side/fragments/*.pack"):
+            pack.rename(machine / "data/fragments" / re.sub(r"-(\w+)\.pack", r"-9\1.pack", pack.name))
+        cluster.node_binary = BINARY
+        cluster.start_processes([0])
+        cluster.wait_for_problem("Download other and delete it, and job returns")
+        assert_has_job(cluster, "other")
+        cluster.run("delete", "other")
+        wait_for_results(cluster, "job")
+        assert list_jobs(cluster) == {"job": (job_id, "complete")}
 
 
 def abandon_recovery(cluster, input_file, removed_nodes=()):
@@ -425,9 +460,19 @@ def test_deleted_job_does_not_return_from_a_damaged_lagging_database(tmp_path, s
         wait_until(lambda: re.search("event=(jobs_not_rescued|job_rescued)", cluster.read_log(2)))
         assert "event=job_rescued" not in cluster.read_log(2)
         assert {job["name"] for job in cluster.run_json("jobs")} == {"upload", "kept", "job"}
-        assert "is damaged" in cluster.wait_for_problem("etcd-discarded.db on node 2")
+        assert "has the jobs deleted" in cluster.wait_for_problem("etcd-discarded.db on node 2")
         (cluster.get_machine(2) / "data/etcd-discarded.db").unlink()
         wait_until(lambda: "etcd-discarded.db" not in str(cluster.get_status()["problems"]))
+
+
+def test_operator_restores_the_jobs_that_a_node_can_only_name(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        rejoin_lagging_voter(cluster, small_input, lambda content: content.replace(b"job/kept", b"jOb/kept"))
+        marker = cluster.get_machine(2) / "data/etcd-discarded.restore"
+        assert str(marker) in cluster.wait_for_problem("has the jobs deleted")
+        assert "delete-fragments" not in cluster.wait_for_problem("Fragments without a job record")
+        marker.touch()
+        wait_for_results(cluster, "deleted", "kept", "job")
 
 
 def test_unreadable_discarded_database_does_not_block_a_rebuild(tmp_path, small_input):
