@@ -1,6 +1,7 @@
 #include "storage/fragment_handover.h"
 
 #include "base/serialization.h"
+#include "base/trailing_bytes.h"
 
 namespace dfamin::storage {
 namespace {
@@ -43,8 +44,10 @@ Bytes FragmentHandover::answer_request(ByteSpan request) {
   const std::scoped_lock lock(mutex_);
   const std::shared_ptr<const PlacementLog> placement = tracker_.get_view()->placement;
   if (reader.read_value<std::uint64_t>() != placement->get_digest()) return {};
+  const auto fragments = reader.read_array<std::vector<FragmentId>>();
+  reject_trailing_bytes(reader, "handover request");
   ByteWriter reply;
-  for (const FragmentId& fragment : reader.read_array<std::vector<FragmentId>>()) {
+  for (const FragmentId& fragment : fragments) {
     if (find_holder(locate_fragments(placement->get_job_log(fragment.job_id), fragment.segment),
                     fragment.index) == node_ &&
         disk_.probe_fragment(fragment).presence == Presence::kStored)

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/serialization.h"
+#include "base/trailing_bytes.h"
 #include "storage/call_scope.h"
 #include "storage/memory_shares.h"
 #include "storage/range_read.h"
@@ -228,6 +229,7 @@ class ReadTask {
         complete_fetch(fetch, {content.owner, reader.read_bytes(fetch.read->get_range().size)});
       }
     }
+    reject_trailing_bytes(reader, "reply with fragments");
   }
 
   void fail_fetch(const Fetch& fetch) {

@@ -6,6 +6,7 @@
 
 #include "base/periodic_task.h"
 #include "base/serialization.h"
+#include "base/trailing_bytes.h"
 #include "storage/loss_model.h"
 
 namespace dfamin::storage {
@@ -136,6 +137,7 @@ class SegmentProbe {
       const Bytes reply = call.reply.get();
       ByteReader reader(reply);
       for (Replica* replica : call.replicas) replica->answer = reader.read_value<FragmentPresence>();
+      reject_trailing_bytes(reader, "reply to a probe");
     } catch (const UnavailableError& error) {
       spdlog::debug("probe of fragments failed: {}", error.what());
     }
