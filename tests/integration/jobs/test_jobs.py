@@ -57,8 +57,9 @@ def test_queued_job_runs_after_cancel_and_delete(start_cluster, small_input, tmp
 
 
 @pytest.mark.parametrize("command", ["status", "wait", "submit", "cancel"])
-def test_unknown_job_is_bad_usage(cluster, command):
-    assert "no-such-job" in cluster.run(command, "no-such-job", exit_code=2).stderr
+def test_unknown_job_is_bad_usage(cluster, job_name, command):
+    """Each case has its own name, because a refused `submit` leaves an empty job for its reason."""
+    assert job_name in cluster.run(command, job_name, exit_code=2).stderr
 
 
 @pytest.mark.parametrize("command", ["jobs", "status job", "wait job", "submit job", "cancel job",
