@@ -94,21 +94,18 @@ DiscardedDatabase::DiscardedDatabase(const NodeConfig& config, Membership& membe
       store_(store) {}
 
 bool DiscardedDatabase::needs_rebuild() {
-  bool has_jobs = false;
-  if (!std::filesystem::exists(path_)) {
+  const bool has_file = std::filesystem::exists(path_);
+  if (!has_file) {
     problem_.clear();
     std::filesystem::remove(restoration_marker_);
-  } else if (Clock::now() >= next_check_time_) {
-    next_check_time_ = Clock::now() + kCheckInterval;
-    const std::string previous_problem = problem_;
-    has_jobs = check_file();
-    if (problem_.empty()) std::filesystem::remove(path_);
-    if (!problem_.empty() && !has_jobs && problem_ != previous_problem)
-      spdlog::error("event=jobs_not_rescued: {}", problem_);
   }
-  if (membership_.is_drained() && !unadopted_ids_) {
-    unadopted_ids_ = find_unrecorded_ids(membership_.get_etcd(), list_adoptable_ids(store_.copy_records()));
-    has_jobs |= !unadopted_ids_->empty();
+  const bool checks_store = membership_.is_drained() && (!unadopted_ids_ || !unadopted_ids_->empty());
+  bool has_jobs = false;
+  if ((has_file || checks_store) && Clock::now() >= next_check_time_) {
+    next_check_time_ = Clock::now() + kCheckInterval;
+    if (checks_store)
+      unadopted_ids_ = find_unrecorded_ids(membership_.get_etcd(), list_adoptable_ids(store_.copy_records()));
+    has_jobs = (has_file && check_file()) || (checks_store && !unadopted_ids_->empty());
   }
   announce_problem();
   return has_jobs;
@@ -153,7 +150,12 @@ bool DiscardedDatabase::check_file() {
         "Only {0} has the job {1}, and job {2} has its ID. Download {2} and delete it, and {1} returns.",
         file, name, other_name));
   }
-  problem_ = fmt::format("{}", fmt::join(sentences, " "));
+  const std::string previous_problem = std::exchange(problem_, fmt::format("{}", fmt::join(sentences, " ")));
+  if (problem_.empty()) {
+    std::filesystem::remove(path_);
+  } else if (exclusive.jobs.empty() && problem_ != previous_problem) {
+    spdlog::error("event=jobs_not_rescued: {}", problem_);
+  }
   return !exclusive.jobs.empty();
 }
 

@@ -25,7 +25,7 @@ class DiscardedDatabase {
   ExclusiveJobs select_jobs(const DatabaseContent& heads, std::span<const StoredJob> cluster_jobs,
                             const std::map<std::string, std::string>& cluster_entries,
                             const MemberChanges& changes) const;
-  /// Returns whether a rebuild would rescue jobs of the file, and sets `problem_`.
+  /// Returns whether a rebuild would rescue jobs of the file, and sets `problem_` or deletes the file.
   bool check_file();
   void announce_problem();
 

@@ -249,7 +249,7 @@ def roll_back_first_nodes(cluster, input_file):
     return later_ids
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="nothing that the fork receives shows the growth")
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="nothing shows the growth to the fork")
 def test_fork_gives_a_client_from_before_the_growth_no_outdated_answer(tmp_path, small_input):
     with MachineCluster(tmp_path, 1) as cluster:
         old_client_config = cluster.config_file.read_text()

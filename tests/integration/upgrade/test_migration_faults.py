@@ -156,7 +156,7 @@ def test_job_whose_id_another_has_returns_when_that_is_deleted(tmp_path, small_i
         assert list_jobs(cluster) == {"job": (job_id, "complete")}
 
 
-def abandon_recovery(cluster, input_file, removed_nodes=()):
+def abandon_recovery(cluster, input_file, removed_nodes=(), added_nodes=()):
     """Nodes 1 and 2 complete "job" without the recovered node 0, which completes "survivor" if it has removed
     them. Then all are stopped and upgraded."""
     start_old_release(cluster)
@@ -169,9 +169,13 @@ def abandon_recovery(cluster, input_file, removed_nodes=()):
     run_old_operator(cluster, "wait", "--min-nodes", 1)
     for node_id in removed_nodes:
         run_old_operator(cluster, "remove", node_id)
+    for node_id in added_nodes:
+        run_old_operator(cluster, "add", cluster.get_host(node_id), *cluster.options)
+    cluster.start_processes(added_nodes)
+    run_old_operator(cluster, "wait", "--min-nodes", 1 + len(added_nodes))
     if removed_nodes:
         complete_old_job(cluster, "survivor", input_file)
-    cluster.stop_processes([0], signal.SIGTERM)
+    cluster.stop_processes([0, *added_nodes], signal.SIGTERM)
     cluster.config_file.write_text(client_config)
     cluster.start_processes([1, 2])
     complete_old_job(cluster, "job", input_file)
@@ -200,6 +204,16 @@ def test_nodes_that_an_abandoned_recovery_has_removed_restore_their_job(tmp_path
             cluster.run_operator("remove", node_id)
         cluster.stop_processes([1, 2])
         wait_for_results(cluster, "job", "survivor")
+
+
+def test_upgraded_nodes_that_a_grown_recovery_has_removed_restore_their_stored_jobs(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        abandon_recovery(cluster, small_input, (1, 2), added_nodes=[3])
+        cluster.start_processes([1, 2])
+        cluster.run("submit", "upgraded", small_input, "--wait")
+        wait_until(cluster.count_rebuilds)
+        cluster.start_processes([0, 3])
+        wait_for_results(cluster, "job", "upgraded", "survivor")
 
 
 @pytest.mark.parametrize("discarded_nodes", [[0], [1, 2]], ids=["survivor", "majority"])
@@ -384,7 +398,8 @@ def test_jobs_that_only_the_survivor_of_a_recovery_has_outlast_the_upgrade(tmp_p
         wait_for_discarded_databases(cluster)
 
 
-def test_job_that_only_the_survivor_has_completed_stays_complete_under_another_placement(tmp_path, small_input):
+def test_job_that_only_the_survivor_has_completed_stays_complete_under_another_placement(tmp_path,
+                                                                                         small_input):
     binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
     with MachineCluster(tmp_path, 3) as cluster:
         recover_from_killed_voter(cluster, binary, small_input)
