@@ -31,6 +31,14 @@ def encode_row(state: int) -> bytes:
     return ROW.pack(label, *((state * 10 + digit) % STATE_COUNT for digit in range(SYMBOL_COUNT)))
 
 
+def hash_row(state: int, row: bytes) -> int:
+    """Returns the term of `state` in the digest (docs/reference/formats.md)."""
+    term: int = xxh3_64_intdigest(row, seed=state)
+    if SYMBOL_COUNT == 2 or (SYMBOL_COUNT % 2 == 1 and SYMBOL_COUNT < 60):
+        term = xxh3_64_intdigest(struct.pack("<QQ", term, state))
+    return term
+
+
 def write_part(path: Path, states: range) -> int:
     """Returns the part's share of the digest. It comes from the rows in memory, not from the file."""
     header = HEADER.pack(b"DFATABLE", VERSION, SYMBOL_COUNT, STATE_COUNT, START_STATE,
@@ -41,7 +49,7 @@ def write_part(path: Path, states: range) -> int:
         for state in states:
             row = encode_row(state)
             file.write(row)
-            digest_share += xxh3_64_intdigest(row, seed=state)
+            digest_share += hash_row(state, row)
     return digest_share % 2**64
 
 

@@ -28,11 +28,14 @@ def run_nightly(cluster, *arguments, **variables):
     return subprocess.call([EXAMPLES / "nightly.sh", *arguments], env=environment, timeout=TIMEOUT_SECONDS)
 
 
-def test_part_writer_uses_version_2_for_a_large_automaton(dfamin, tmp_path):
+@pytest.mark.parametrize("symbol_count", [1, 2, 3, 4, 10, 59, 60, 61])
+@pytest.mark.parametrize("state_count", [2**32 - 2, 7 * 2**32], ids=["version_1", "version_2"])
+def test_part_writer_computes_the_digest_of_any_shape(dfamin, tmp_path, state_count, symbol_count):
     example = {"__name__": "write_parts"}
     source = (EXAMPLES / "write_parts.py").read_text()
-    exec(source.replace("STATE_COUNT = 7000", "STATE_COUNT = 7 * 2**32"), example)
-    for first_state in [0, 2**32 - 2]:
+    source = source.replace("SYMBOL_COUNT = 10", f"SYMBOL_COUNT = {symbol_count}")
+    exec(source.replace("STATE_COUNT = 7000", f"STATE_COUNT = {state_count}"), example)
+    for first_state in [0, min(2**32 - 2, state_count - 5)]:
         share = example["write_part"](tmp_path / "part.dfa", range(first_state, first_state + 5))
         assert dfamin.run_json("info", tmp_path / "part.dfa")["digest_share"] == f"{share:016x}"
 
