@@ -15,7 +15,7 @@ class FailoverTransport;
 
 struct RetryPolicy {
   /// A request throws UnavailableError if it still fails this long after its first failure, but not before
-  /// it has tried every node, or 8 of them.
+  /// it has tried every node, or 16 of them.
   std::chrono::milliseconds timeout = std::chrono::minutes(1);
   /// If set, is called with the cause whenever a request pauses because several nodes in a row failed.
   std::function<void(const std::string& cause)> report_outage;

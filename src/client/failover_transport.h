@@ -7,6 +7,7 @@
 #include "client/api_client.h"
 #include "client/http_connection.h"
 #include "client/node_selector.h"
+#include "client/silence_timeout.h"
 
 namespace dfamin {
 
@@ -23,7 +24,7 @@ class FailoverTransport {
 
  private:
   /// Sends `request` once. Throws UnavailableError, or the exception of an error response.
-  Bytes send_to_node(std::size_t node, const ApiRequest& request);
+  Bytes send_to_node(std::size_t node, const ApiRequest& request, std::chrono::milliseconds silence_timeout);
   [[noreturn]] void throw_response_error(std::size_t node, const ApiResponse& response, bool is_slow);
   void pause_before_retry(std::size_t failure_count, const std::string& cause);
 
@@ -36,8 +37,7 @@ class FailoverTransport {
   std::vector<std::vector<HttpConnection>> idle_connections_;  ///< Per node.
   /// Per node: the error of a transfer that failed slowly, until one succeeds. Such transfers cause 429s.
   std::vector<std::string> slow_failures_;
-  /// Short, to leave a paused node soon. Grows whenever it expires, so that a slow network still works.
-  std::chrono::milliseconds silence_timeout_;
+  SilenceTimeout silence_timeout_;
 };
 
 }  // namespace dfamin

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "api/protocol.h"
 #include "base/clock.h"
@@ -32,8 +33,16 @@ struct Transfer {
   Clock::time_point last_progress = last_activity;  ///< Of a body, in either direction.
   std::optional<Clock::time_point> first_progress;
 
+  void record_activity() {
+    const Clock::time_point previous_activity = std::exchange(last_activity, Clock::now());
+    response.longest_silence =
+        std::max(response.longest_silence,
+                 std::chrono::ceil<std::chrono::milliseconds>(last_activity - previous_activity));
+  }
+
   void record_progress() {
-    last_activity = last_progress = Clock::now();
+    record_activity();
+    last_progress = last_activity;
     if (!first_progress) first_progress = last_progress;
   }
 };
@@ -41,7 +50,7 @@ struct Transfer {
 std::size_t receive_header(char* data, std::size_t /*element_size*/, std::size_t size, void* context) {
   auto& transfer = *static_cast<Transfer*>(context);
   const std::string_view line(data, size);
-  transfer.last_activity = Clock::now();
+  transfer.record_activity();
   if (line.starts_with("HTTP/1.1 100")) transfer.record_progress();
   if (line.starts_with(kCoordinatorHeader)) transfer.response.is_from_coordinator = true;
   return size;

@@ -22,6 +22,7 @@ struct ApiResponse {
   unsigned status = 0;
   Bytes body;
   bool is_from_coordinator = false;
+  std::chrono::milliseconds longest_silence{0};  ///< The time to connect counts as one.
 };
 
 /// The node made no progress within the silence timeout.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <memory>
 #include <random>
 #include <tuple>
@@ -44,11 +45,15 @@ bool is_local_endpoint(const std::string& endpoint) {
       kPrefixes, [&](const std::string& prefix) { return absl::StartsWithIgnoreCase(endpoint, prefix); });
 }
 
-NodeSelector::NodeSelector(const std::vector<bool>& is_local) {
-  for (std::size_t node = 0; node < is_local.size(); ++node) {
-    nodes_.push_back({.is_local = is_local[node]});
-    random_order_.push_back(node);
+NodeSelector::NodeSelector(const std::vector<std::string>& endpoints) {
+  std::map<std::string, std::size_t> host_indexes;
+  for (const std::string& endpoint : endpoints) {
+    const bool is_local = is_local_endpoint(endpoint);
+    const std::string host = is_local ? "" : endpoint.substr(0, endpoint.rfind(':'));
+    random_order_.push_back(nodes_.size());
+    nodes_.push_back({host_indexes.emplace(host, host_indexes.size()).first->second, is_local});
   }
+  host_penalty_ends_.assign(host_indexes.size(), Clock::time_point::min());
   std::ranges::shuffle(random_order_, std::mt19937(std::random_device()()));
 }
 
@@ -56,6 +61,7 @@ std::size_t NodeSelector::select_node(bool is_bulk, Clock::time_point now,
                                       const std::set<std::size_t>& tried_nodes) {
   const auto get_cost = [&](std::size_t node) {
     return std::tuple(tried_nodes.contains(node), std::max(nodes_[node].penalty_end, now),
+                      std::max(host_penalty_ends_[nodes_[node].host_index], now),
                       is_bulk && node == coordinator_, !nodes_[node].is_local);
   };
   const auto lowest_cost = get_cost(std::ranges::min(random_order_, {}, get_cost));
@@ -66,7 +72,7 @@ std::size_t NodeSelector::select_node(bool is_bulk, Clock::time_point now,
 }
 
 void NodeSelector::record_success(std::size_t node, bool is_coordinator) {
-  nodes_[node].penalty_end = Clock::time_point::min();
+  nodes_[node].penalty_end = host_penalty_ends_[nodes_[node].host_index] = Clock::time_point::min();
   if (is_coordinator) {
     coordinator_ = node;
   } else if (coordinator_ == node) {
@@ -74,8 +80,9 @@ void NodeSelector::record_success(std::size_t node, bool is_coordinator) {
   }
 }
 
-void NodeSelector::record_failure(std::size_t node, Clock::time_point now) {
+void NodeSelector::record_failure(std::size_t node, Clock::time_point now, bool is_busy) {
   nodes_[node].penalty_end = now + kFailurePenalty;
+  if (!is_busy) host_penalty_ends_[nodes_[node].host_index] = nodes_[node].penalty_end;
 }
 
 }  // namespace dfamin

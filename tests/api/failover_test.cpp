@@ -5,6 +5,7 @@
 #include "api/protocol.h"
 #include "client/api_client.h"
 #include "client/http_connection.h"
+#include "client/silence_timeout.h"
 #include "tests/api/mock_cluster.h"
 
 namespace dfamin {
@@ -24,6 +25,32 @@ TEST(FailoverTest, SkipsNodesWithoutQuorum) {
   }
   ON_CALL(cluster.get_service(4), get_status).WillByDefault(Return(json{{"state", "queued"}}));
   EXPECT_EQ(ApiClient(cluster.get_config()).get_status("job")["state"], "queued");
+}
+
+TEST(FailoverTest, NoErrorOfAMinorityIsFinal) {
+  constexpr std::size_t kNodeCount = 31;
+  for (const unsigned status :
+       {http_status::kUnauthorized, http_status::kInternalServerError, http_status::kServiceUnavailable}) {
+    std::atomic<std::size_t> request_count = 0;
+    MockCluster cluster(kNodeCount);
+    for (std::size_t node = 0; node < kNodeCount; ++node) {
+      ON_CALL(cluster.get_service(node), list_jobs).WillByDefault([&] {
+        if (request_count++ < kNodeCount / 2) throw HttpError(status, "a node of the minority");
+        return json::array();
+      });
+    }
+    EXPECT_EQ(ApiClient(cluster.get_config(), {.timeout = 0ms}).list_jobs(), json::array()) << status;
+  }
+}
+
+TEST(FailoverTest, OnlyASlowAnswerExtendsTheSilenceTimeoutOfLaterRequests) {
+  SilenceTimeout timeout;
+  timeout.record_answer(/*used_timeout=*/10s, /*longest_silence=*/kHeartbeatInterval);
+  EXPECT_EQ(timeout.get_duration(), SilenceTimeout::kMinDuration);
+  timeout.record_answer(/*used_timeout=*/10s, /*longest_silence=*/3s);
+  EXPECT_EQ(timeout.get_duration(), 10s);
+  for (int answer = 0; answer < 30; ++answer) timeout.record_answer(timeout.get_duration(), 1ms);
+  EXPECT_EQ(timeout.get_duration(), SilenceTimeout::kMinDuration);
 }
 
 TEST(FailoverTest, TriesEachStoppedNodeOnceWithoutAPause) {
@@ -104,7 +131,9 @@ TEST(FailoverTest, HeartbeatsLetARequestOutlastTheSilenceTimeout) {
     return json::array();
   });
   HttpConnection connection(cluster.get_config(), cluster.get_config().endpoints[0]);
-  EXPECT_EQ(view_as_text(connection.send_request({"GET", "/v1/jobs"}, kSilenceTimeout, {}).body), "[]");
+  const ApiResponse response = connection.send_request({"GET", "/v1/jobs"}, kSilenceTimeout, {});
+  EXPECT_EQ(view_as_text(response.body), "[]");
+  EXPECT_GE(response.longest_silence, kHeartbeatInterval / 2);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "client/node_selector.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <set>
@@ -13,6 +14,15 @@ using testing::SizeIs;
 
 constexpr Clock::time_point kStartTime;
 
+/// The nodes that are not local have a host each.
+std::vector<std::string> make_endpoints(const std::vector<bool>& is_local) {
+  std::vector<std::string> endpoints;
+  for (std::size_t node = 0; node < is_local.size(); ++node)
+    endpoints.push_back(is_local[node] ? fmt::format("https://localhost:{}", 7000 + node)
+                                       : fmt::format("https://host-{}.invalid:7000", node));
+  return endpoints;
+}
+
 std::set<std::size_t> collect_selections(NodeSelector& selector, bool is_bulk,
                                          std::chrono::seconds elapsed = 0s) {
   std::set<std::size_t> nodes;
@@ -22,7 +32,7 @@ std::set<std::size_t> collect_selections(NodeSelector& selector, bool is_bulk,
 }
 
 TEST(NodeSelectorTest, PrefersTheLocalNodeUnlessItFailedLately) {
-  NodeSelector selector({false, true, false});
+  NodeSelector selector(make_endpoints({false, true, false}));
   EXPECT_THAT(collect_selections(selector, true), ElementsAre(1));
   selector.record_failure(1, kStartTime);
   EXPECT_THAT(collect_selections(selector, true), ElementsAre(0, 2));
@@ -30,7 +40,7 @@ TEST(NodeSelectorTest, PrefersTheLocalNodeUnlessItFailedLately) {
 }
 
 TEST(NodeSelectorTest, SendsBulkDataToTheCoordinatorOnlyIfAllOthersFailed) {
-  NodeSelector selector({true, false});
+  NodeSelector selector(make_endpoints({true, false}));
   selector.record_success(0, /*is_coordinator=*/true);
   EXPECT_THAT(collect_selections(selector, false), ElementsAre(0));
   EXPECT_THAT(collect_selections(selector, true), ElementsAre(1));
@@ -39,14 +49,14 @@ TEST(NodeSelectorTest, SendsBulkDataToTheCoordinatorOnlyIfAllOthersFailed) {
 }
 
 TEST(NodeSelectorTest, RetriesTheNodeThatFailedFirst) {
-  NodeSelector selector({true, false});
+  NodeSelector selector(make_endpoints({true, false}));
   selector.record_failure(1, kStartTime);
   selector.record_failure(0, kStartTime + 1s);
   EXPECT_THAT(collect_selections(selector, false, 2s), ElementsAre(1));
 }
 
 TEST(NodeSelectorTest, TriesEveryNodeAlthoughEachAttemptOutlastsThePenalty) {
-  NodeSelector selector({true, true, false, false, false});
+  NodeSelector selector(make_endpoints({true, true, false, false, false}));
   std::set<std::size_t> tried_nodes;
   for (int attempt = 0; attempt < 5; ++attempt) {
     const Clock::time_point now = kStartTime + attempt * NodeSelector::kFailurePenalty;
@@ -56,8 +66,21 @@ TEST(NodeSelectorTest, TriesEveryNodeAlthoughEachAttemptOutlastsThePenalty) {
   }
 }
 
+TEST(NodeSelectorTest, LeavesTheHostOfAFailedNodeUnlessThatWasOnlyBusy) {
+  NodeSelector selector({"https://localhost:1", "https://127.0.0.1:2", "https://a.invalid:1",
+                         "https://a.invalid:2", "https://b.invalid:1"});
+  selector.record_failure(0, kStartTime, /*is_busy=*/true);
+  EXPECT_THAT(collect_selections(selector, true), ElementsAre(1));
+  selector.record_failure(0, kStartTime);
+  EXPECT_THAT(collect_selections(selector, true), ElementsAre(2, 3, 4));
+  selector.record_failure(2, kStartTime);
+  EXPECT_THAT(collect_selections(selector, true), ElementsAre(4));
+  selector.record_success(1, /*is_coordinator=*/false);
+  EXPECT_THAT(collect_selections(selector, true), ElementsAre(1));
+}
+
 TEST(NodeSelectorTest, UsesFewNodesOfALargeCluster) {
-  NodeSelector selector(std::vector<bool>(400, false));
+  NodeSelector selector(make_endpoints(std::vector<bool>(400, false)));
   EXPECT_THAT(collect_selections(selector, false), SizeIs(1));
   EXPECT_THAT(collect_selections(selector, true), SizeIs(NodeSelector::kMaxBulkNodeCount));
 }
