@@ -36,5 +36,6 @@ that add the label table at the end. So the job records whether its tables came 
 
 ## A refused submit with inputs
 
-One transaction for the parts and the seal would have to hold 65,536 parts, and bypass the coordinator. Instead the node applies the seal's checks of coverage, digest and tables before it adds the parts.
-A concurrent command can still make the seal fail afterwards, and so can the cluster's capacity; the job then is as after an `upload`.
+One transaction for the parts and the seal would have to hold 65,536 parts, and bypass the coordinator. Instead the node applies the seal's checks of coverage, digest and tables before it adds the parts,
+and that of the capacity if they bring names or tables.
+A concurrent command can still make the seal fail afterwards, and so can the capacity for rows alone; the job then is as after an `upload`.

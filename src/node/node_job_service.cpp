@@ -34,7 +34,7 @@ class NodeJobService : public JobService {
         status_poller_(status_poller),
         write_barrier_(write_barrier),
         stores_(node),
-        uploads_(node, stores_),
+        uploads_(node, status_poller, stores_),
         results_(node, stores_) {}
 
   nlohmann::json create_job(const std::string& name, JobId job_id,

@@ -9,6 +9,7 @@ A client of 0.5.0 gets the first of these too: a created job ignores its request
 
 **Cost.** A `submit` with some of the parts reads the job's part records twice. A `submit` without inputs makes one more request, for the version of the cluster.
 On three local nodes of a busy machine, medians of 25 alternating runs, 0.5.0 against this: 162 and 160 ms with the whole input, 149 and 157 ms with one of two parts, 82 and 91 ms without inputs.
-A `submit` with inputs that the cluster has no capacity for still leaves them uploaded.
+A `submit` whose inputs bring names or tables asks all nodes for their free space twice. One without them does not, and leaves its rows uploaded if they do not fit.
 
-**Test.** `test_refused_submit_stores_no_byte_classes`, `test_refused_submit_stores_none_of_its_inputs`, `test_commands_agree_with_the_model`.
+**Test.** `test_refused_submit_stores_no_byte_classes`, `test_refused_submit_stores_none_of_its_inputs`,
+`test_submit_that_does_not_fit_stores_no_tables`, `test_commands_agree_with_the_model`.

@@ -158,6 +158,11 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
 
 }  // namespace
 
+void require_admission(const NodeContext& node, StatusPoller& poller, RequestStores& stores, const Job& job,
+                       std::span<const PartRecord> parts) {
+  admit_job(node, poller, stores.open_store(job, Retention::kInput), parts, IdWidth::k32);
+}
+
 Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, Job job,
              const SubmitOptions& options) {
   const auto record_refusal = [&](const std::exception& error) {

@@ -49,8 +49,10 @@ std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std:
   return digest;
 }
 
-void require_submitted_parts(const NodeContext& node, Job job, std::vector<PartRecord> new_parts,
-                             const std::string& symbol_hash, const SubmittedInput& input) try {
+std::vector<PartRecord> check_submitted_parts(const NodeContext& node, Job job,
+                                              std::vector<PartRecord> new_parts,
+                                              const std::string& symbol_hash,
+                                              const SubmittedInput& input) try {
   if (job.record.may_have_refusals) job = read_job(node.etcd, job.name, job.id);
   job.symbol_hash = symbol_hash;
   const std::optional<std::string> expected_hash = identify_input(job, input);
@@ -68,6 +70,7 @@ void require_submitted_parts(const NodeContext& node, Job job, std::vector<PartR
   }
   if (input.digest) compute_input_digest(node, job, parts, input.digest);
   require_job_symbols(job, expected_hash);
+  return parts;
 } catch (const JobConflictError& error) {
   // The client takes a conflict for recorded, and reports any other refusal as the job's reason.
   throw InvalidInputError(error.what());

@@ -22,7 +22,9 @@ std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std:
 /// Applies the checks of the seal to `job` as it will be with `new_parts` and `symbol_hash`, so that a
 /// refused submission adds neither. `job` may be from the mirror. Throws JobChangedError if it has one of the
 /// parts.
-void require_submitted_parts(const NodeContext& node, Job job, std::vector<PartRecord> new_parts,
-                             const std::string& symbol_hash, const SubmittedInput& input);
+/// Returns all parts.
+std::vector<PartRecord> check_submitted_parts(const NodeContext& node, Job job,
+                                              std::vector<PartRecord> new_parts,
+                                              const std::string& symbol_hash, const SubmittedInput& input);
 
 }  // namespace dfamin

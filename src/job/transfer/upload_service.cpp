@@ -12,6 +12,7 @@
 #include "job/scheduler/planning.h"
 #include "job/transfer/input_identity.h"
 #include "job/transfer/segment_validation.h"
+#include "job/transfer/submission.h"
 #include "job/transfer/submitted_input.h"
 #include "storage/stripe.h"
 
@@ -289,9 +290,12 @@ void UploadService::record_parts(Job& job, const PartList& parts, const FinishOp
     new_records.push_back(records.at(part->range.first_state));
     if (options.result_digest) new_records.back().result_digest = format_digest(*options.result_digest);
   }
-  if (options.submission && (adds_names || !new_records.empty()))
-    require_submitted_parts(node_, job, new_records, adds_names ? options.symbol_hash : job.symbol_hash,
-                            *options.submission);
+  if (options.submission && (adds_names || !new_records.empty())) {
+    const std::vector<PartRecord> all_parts = check_submitted_parts(
+        node_, job, new_records, adds_names ? options.symbol_hash : job.symbol_hash, *options.submission);
+    // Rows alone may wait for more capacity, which spares most submissions a second poll of all nodes.
+    if (adds_names && !is_sealed) require_admission(node_, poller_, stores_, job, all_parts);
+  }
   auto record = new_records.begin();
   do {
     AddParts addition{.symbol_hash = options.symbol_hash, .is_whole_input = is_whole_input(parts)};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/job_service.h"
+#include "job/scheduler/status_poller.h"
 #include "job/transfer/input_comparison.h"
 
 namespace dfamin {
@@ -8,8 +9,8 @@ namespace dfamin {
 /// The node's side of the upload protocol. JobService has the contracts. Thread-safe.
 class UploadService {
  public:
-  UploadService(const NodeContext& node, RequestStores& stores)
-      : node_(node), stores_(stores), coordinator_(node) {}
+  UploadService(const NodeContext& node, StatusPoller& poller, RequestStores& stores)
+      : node_(node), poller_(poller), stores_(stores), coordinator_(node) {}
 
   PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) const;
   UploadSession begin_upload(const std::string& name, const PartRange& part, JobId job_id);
@@ -41,6 +42,7 @@ class UploadService {
                     RecordMap& records) const;
 
   NodeContext node_;
+  StatusPoller& poller_;
   RequestStores& stores_;
   UploadCoordinator coordinator_;
   const UploadContext context_{node_, stores_, coordinator_};

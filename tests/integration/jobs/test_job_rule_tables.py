@@ -9,8 +9,9 @@ import pytest
 from support.api_requests import list_first_states, post_json
 from support.earlier_releases import run_old_client
 from support.job_steps import create_job
+from support.known_issues import KnownIssueError, require_promise
 from support.local_cluster import LocalCluster
-from support.part_files import encode_table, write_parts
+from support.part_files import encode_part, encode_table, write_parts
 from support.reference_shards import Records, encode_shard
 from support.small_automata import write_table, write_text
 
@@ -127,6 +128,26 @@ def test_refused_submit_stores_none_of_its_inputs(cluster, job_name, cause):
     assert list_first_states(cluster, job_name) == before and cluster.run_json("status", job_name)["reason"]
     cluster.run("submit", *job, "0.shard", "1.shard", *CLASSES, "--wait")
     assert download_classes(cluster, *job) == Path("classes.csv").read_text()
+
+
+def test_submit_that_does_not_fit_stores_no_tables(dfamin, start_small_cluster):
+    dfamin.run("generate", "random", "--states", 200_000, "-o", "large.dfa")
+    estimate = dfamin.run_json("estimate", "large.dfa", "--nodes", 1, "--memory-mib", 1)
+    cluster = start_small_cluster(1, (estimate["memory_bytes_per_node"] >> 20) - 1)
+    for classes in (STALE_CLASSES, CLASSES):
+        assert "does not fit" in cluster.run("submit", "job", "large.dfa", *classes, exit_code=1).stderr
+        status = cluster.run_json("status", "job")
+        assert "does not fit" in status["reason"] and status["finished_state_count"] == 0
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True)
+def test_label_table_is_checked_against_the_parts_of_other_uploads(cluster, job_name, tmp_path):
+    contents = [encode_part(b"DFATABLE", [state + 1, 1], first_state=state, row_count=1) for state in (0, 1)]
+    first, second = write_parts(tmp_path, contents)
+    job = [job_name, *create_job(cluster, job_name)]
+    cluster.run("upload", *job, first, *LABELS)
+    process = cluster.run("submit", *job, second, exit_code=None)
+    require_promise(process.returncode == 2, "the job is accepted, although its label table lacks label 2")
 
 
 def test_whole_upload_can_be_repeated_after_a_part_has_brought_tables(cluster, job_name, tmp_path):
