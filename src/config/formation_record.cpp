@@ -31,12 +31,22 @@ nlohmann::json get_directory_birth_times(const NodeConfig& config, const fs::pat
           get_file_times(config.credentials.key_file.parent_path()).birth};
 }
 
-void write_record(const NodeConfig& config, const fs::path& file, const VoterList& voters) {
+/// Serializes the writes of the records.
+std::mutex& get_record_mutex() {
   static std::mutex mutex;
-  const std::lock_guard lock(mutex);
+  return mutex;
+}
+
+std::uint64_t read_store_id(const fs::path& file) {
+  return read_state_file(file).value_or(nlohmann::json::object()).value("store_id", std::uint64_t{0});
+}
+
+void write_record(const NodeConfig& config, const fs::path& file, const VoterList& voters) {
+  const std::lock_guard lock(get_record_mutex());
   if (voters.addresses.empty() && fs::exists(file)) return;
   nlohmann::json record = voters;
   record["directory_birth_time"] = get_directory_birth_times(config, file);
+  if (const std::uint64_t store_id = read_store_id(file); store_id != 0) record["store_id"] = store_id;
   write_state_file(file, record);
 }
 
@@ -70,6 +80,24 @@ void record_formation(const NodeConfig& config, const VoterList& voters) {
     spdlog::info("the formation is recorded only in runtime_directory: {}", error.what());
   }
   fs::remove(files.unnamed_joined_marker);
+}
+
+void record_store_id(const NodeConfig& config, std::uint64_t store_id) try {
+  const fs::path file = NodeFiles(config).config_formation_record;
+  const std::lock_guard lock(get_record_mutex());
+  if (read_store_id(file) == store_id) return;
+  nlohmann::json record = read_state_file(file).value_or(VoterList{});
+  // The new file would no longer show that its voters are from a copy.
+  if (const FileTimes times = get_file_times(file); times.birth > times.modification)
+    record.erase("directory_birth_time");
+  record["store_id"] = store_id;
+  write_state_file(file, record);
+} catch (const std::system_error& error) {
+  spdlog::info("the ID of the record store is not recorded beside node.toml: {}", error.what());
+}
+
+std::uint64_t read_recorded_store_id(const NodeConfig& config) {
+  return read_store_id(NodeFiles(config).config_formation_record);
 }
 
 VoterList read_recorded_voters(const NodeConfig& config) {

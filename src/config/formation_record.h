@@ -55,6 +55,11 @@ void record_formation_beside_config(const NodeConfig& config);
 /// Writes both copies, as far as possible. Empty `voters` replace no others. Thread-safe.
 void record_formation(const NodeConfig& config, const VoterList& voters = {});
 
+/// Adds the ID of the node's admitted record store to the copy beside node.toml, if possible. Thread-safe.
+void record_store_id(const NodeConfig& config, std::uint64_t store_id);
+/// Returns 0 if there is none.
+std::uint64_t read_recorded_store_id(const NodeConfig& config);
+
 /// Of the newer copy; empty if there is none.
 VoterList read_recorded_voters(const NodeConfig& config);
 

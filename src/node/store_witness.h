@@ -1,8 +1,9 @@
 // Evidence about a node's record store that is kept outside the volume of its data and runtime directories.
 // That volume can return to an earlier state with both directories, by a snapshot or by a late mount.
 //
-// A store has a random ID. A file beside node.toml has that of the last store that was admitted. A file in
-// /dev/shm, which lasts until the next boot, identifies the content that the store last saved.
+// A store has a random ID. The formation record beside node.toml has that of the last store that was
+// admitted. A file in /dev/shm, which lasts until the next boot, identifies the content that the store last
+// saved.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -15,7 +16,7 @@ namespace dfamin {
 /// A failure to write is no error, so that a node runs with a read-only configuration or without /dev/shm.
 class StoreWitness {
  public:
-  explicit StoreWitness(const NodeConfig& config);
+  explicit StoreWitness(NodeConfig config) : config_(std::move(config)) {}
 
   /// Returns the most that the evidence shows of the store `store_id`, which has loaded `content`.
   /// `is_same_boot` says whether it was last marked since the machine booted.
@@ -28,11 +29,10 @@ class StoreWitness {
 
  private:
   void write_fingerprints(const nlohmann::json& fingerprints) const;
-  void write_store_id(const StoreContent& content);
 
-  const std::filesystem::path store_id_file_;
+  const NodeConfig config_;
   std::uint64_t store_id_ = 0;
-  bool has_written_store_id_ = false;
+  bool has_recorded_store_id_ = false;
   nlohmann::json saved_fingerprint_;
 };
 
