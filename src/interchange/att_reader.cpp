@@ -48,7 +48,7 @@ class AttReader {
     for (const Token& token : tokens_) reject_epsilon(token, table);
     if (!has_table()) {
       reject_aliases(sidecar_table);
-      adopt_names(sidecar_table.symbol_names, sidecar_table.has_unnamed_gaps);
+      adopt_names(sidecar_table);
     }
     if (!starts_on_first_line(options_.dialect)) replace_reserved_names();
     start_state_ = select_start_state();
@@ -75,22 +75,24 @@ class AttReader {
 
   std::string decode_name(std::string_view name) const { return decode_symbol_name(name, options_.dialect); }
 
-  /// Takes `names` as the table, in the spelling of the file, if they are its tokens apart from gaps.
-  void adopt_names(SymbolNames names, bool has_unnamed_gaps) {
-    if (names == make_numeral_names(names.size())) return;
+  /// Takes the names of `table`, in the spelling of the file, if they are its tokens apart from gaps, or if
+  /// they include those and the table has kAlphabetMarker.
+  void adopt_names(const TextOptions& table) {
+    SymbolNames names = table.symbol_names;
+    if (names == make_numeral_names(names.size()) && !table.has_alphabet_marker) return;
     std::multimap<std::string, std::string> spellings;
     for (const Token& token : tokens_) spellings.emplace(decode_name(token.text), token.text);
     std::vector<std::pair<std::size_t, std::string>> sort_keys;
     for (std::string& name : names) {
       const auto spelling = spellings.extract(decode_name(name));
-      if (spelling.empty() && !name.starts_with(kUnusedNamePrefix)) return;
+      if (spelling.empty() && !name.starts_with(kUnusedNamePrefix) && !table.has_alphabet_marker) return;
       if (spelling.empty()) continue;
       name = spelling.mapped();
       sort_keys.emplace_back(spelling.key().size(), spelling.key());
     }
     // A sorted table adds only its gaps to the alphabet. Those of character codes, for example, are
     // unintended.
-    const bool has_named_gaps = sort_keys.size() < names.size() && !has_unnamed_gaps;
+    const bool has_named_gaps = sort_keys.size() < names.size() && !table.has_unnamed_gaps;
     if (std::ranges::is_sorted(sort_keys) && !has_named_gaps &&
         !std::ranges::all_of(tokens_, is_numeral, &Token::text))
       return;

@@ -51,6 +51,7 @@ class AttWriter {
     }
     if (!arc_labels.empty()) writer_.write_line(FMT_COMPILE("{}"), get_number(label_target));
 
+    if (has_names() && !has_arcs_for_alphabet()) names_.emplace_back(kAlphabetMarker);
     // The table numbers the labels densely, because OpenFst truncates arc labels to 32 signed bits.
     for (const Label label : arc_labels) names_.push_back(format_label_name(label));
     return names_;
@@ -92,10 +93,11 @@ class AttWriter {
            has_arcs_for_alphabet();
   }
 
+  bool has_names() const { return !options_.symbol_names.empty() || starts_at_state_zero(options_.dialect); }
+
   /// A reader counts symbol numbers up to the largest, but only those names that occur.
   bool has_arcs_for_alphabet() const {
-    const bool has_names = !options_.symbol_names.empty() || starts_at_state_zero(options_.dialect);
-    for (std::uint32_t symbol = has_names ? 0 : shape_.symbol_count - 1; symbol < shape_.symbol_count;
+    for (std::uint32_t symbol = has_names() ? 0 : shape_.symbol_count - 1; symbol < shape_.symbol_count;
          ++symbol) {
       if (!has_arc(symbol) && !is_unused(symbol)) return false;
     }

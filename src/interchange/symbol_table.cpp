@@ -40,6 +40,7 @@ std::optional<SymbolNames> remove_known_labels(const std::string& path, const Sy
   const auto first_label =
       std::ranges::find_if(names, [](const std::string& name) { return name.starts_with(kLabelNamePrefix); });
   std::set<std::string> missing_labels(first_label, names.end());
+  missing_labels.erase(std::string(kAlphabetMarker));
   for (const TableEntry& entry : read_table_entries(InputFile(path))) missing_labels.erase(entry.name);
   return missing_labels.empty() ? std::optional(SymbolNames(names.begin(), first_label)) : std::nullopt;
 }
@@ -143,6 +144,7 @@ TextOptions read_symbol_table(const std::string& path, AttDialect dialect) {
   std::vector<TableEntry> entries = read_table_entries(options.protected_files[0]);
   const bool has_zero = std::ranges::count(entries, 0U, &TableEntry::number) > 0;
   for (auto& [name, number] : entries) {
+    options.has_alphabet_marker |= name == kAlphabetMarker;
     if (name.starts_with(kLabelNamePrefix)) continue;
     // A table has the escapes that OpenFst needs, also for a dialect that has none.
     if (dialect == AttDialect::kFoma) name = decode_symbol_name(name, dialect);

@@ -47,6 +47,10 @@ inline constexpr std::string_view kLabelNamePrefix = "<label:";
 std::string format_label_name(Label label);
 std::optional<Label> parse_label_name(std::string_view name);
 
+/// In the table beside AT&T text, it says that the symbols without an arc belong to the alphabet too. No arc
+/// has label 0, and earlier releases skip the names of labels.
+inline constexpr std::string_view kAlphabetMarker = "<label:0>";
+
 /// The symbol of a number that a table skips.
 inline constexpr std::string_view kUnusedNamePrefix = "<unused:";
 std::string make_unused_name(std::uint64_t number, const std::set<std::string>& used_names);

@@ -61,6 +61,7 @@ struct TextOptions {
   /// The file of `symbol_names` skips a number. A table that this program writes has a name for each gap.
   bool has_unnamed_gaps = false;
   compact::Attachments attachments;  ///< For a .dfz output.
+  bool has_alphabet_marker = false;  ///< The file of `symbol_names` has kAlphabetMarker.
 
   bool is_protected(const std::filesystem::path& path) const;
 };

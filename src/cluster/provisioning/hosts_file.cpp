@@ -82,8 +82,10 @@ void reject_doubtful_port(const HostEntry& entry) {
 
 /// For a second field that no header declares to be the zone.
 void reject_doubtful_zone(const HostEntry& entry) {
+  static const std::regex kZeroFraction(R"(\.0+$)");
   if (entry.api_port) return;
-  const std::uint16_t number = parse_number<std::uint16_t>(entry.zone).value_or(0);
+  const std::uint16_t number =
+      parse_number<std::uint16_t>(std::regex_replace(entry.zone, kZeroFraction, "")).value_or(0);
   if (number == 80 || is_likely_port(number)) {
     throw InvalidInputError(
         fmt::format("zone {} may be a port, expected HOST:PORT; if it is a zone, {}", entry.zone, kRemedy));
@@ -150,7 +152,7 @@ class HostsReader {
     const bool has_zone_column = std::ranges::count(columns_, kZone) > 0;
     add_entry(parse_at_line([&] {
       HostEntry entry = has_zone_column ? parse_entry_syntax(text) : parse_host_entry(text);
-      if (std::ranges::count(columns_, kPort) == 0) reject_doubtful_port(entry);
+      if (!has_port_cell_) reject_doubtful_port(entry);
       return entry;
     }));
     if (entries_.size() == 1) first_line_ = {line, reader_.get_line_number()};
@@ -237,7 +239,8 @@ class HostsReader {
       cells[column] = cell;
     }
     if (cells[kHost].empty()) reader_.reject_line("host column is empty");
-    if (!is_null(cells[kPort]))
+    has_port_cell_ = !is_null(cells[kPort]);
+    if (has_port_cell_)
       cells[kHost] +=
           fmt::format(":{}", cell_parser_.parse_integer(reader_, cells[kPort], "port", UINT16_MAX));
     return cells[kHost] + (cells[kZone].empty() ? "" : " ") + cells[kZone];
@@ -277,6 +280,7 @@ class HostsReader {
   std::string path_;
   LineReader reader_;
   CellParser cell_parser_;
+  bool has_port_cell_ = false;  ///< Of the current row.
   std::vector<HostEntry> entries_;
 
   // The header, if there is one.

@@ -71,14 +71,21 @@ def test_att_result_reports_the_rules_of_its_input(dfamin, dialect, names, unuse
     options = [*payloads, RULE_IDS, *dialect]
     assert dfamin.run("run", "kept.att", *options, "--byte-classes", "kept.csv").stdout == expected
 
-    # Any other omits the unused symbol.
+    # Any other omits the unused symbol, but its table still numbers that, also for a conversion.
     dfamin.run("minimize", "a.dfa", "-o", "trimmed.att", *dialect)
-    process = dfamin.run("run", "trimmed.att", *options, *classes, exit_code=None)
-    if process.returncode != 0:
-        assert process.returncode == 2 and "--symbol-table trimmed.att.syms" in process.stderr
-        dfamin.run("convert", "trimmed.att", "-o", "trimmed.dfz", *classes, *dialect, exit_code=2)
-        process = dfamin.run("run", "trimmed.att", *options, *classes, "--symbol-table", "trimmed.att.syms")
-    assert process.stdout == expected
+    dfamin.run("convert", "trimmed.att", "-o", "converted.dfa", *dialect)
+    for automaton in ("trimmed.att", "converted.dfa"):
+        assert dfamin.run("run", automaton, *options, *classes).stdout == expected
+
+
+@pytest.mark.parametrize("names", [["a", "b", "c"], ["97", "98", "99"]])
+def test_classes_are_ambiguous_beside_another_table_with_more_symbols(dfamin, names):
+    write_text(Path("a.att"), f"0 1 {names[1]}\n1 2 {names[2]}\n2\n")
+    command = ["run", "a.att", write_text(Path("payload"), "bc"), RULE_IDS,
+               "--byte-classes", write_text(Path("classes.csv"), "98,1\n99,2\n")]
+    table = write_names("a.att.syms", names)
+    assert f"add --symbol-table {table}" in dfamin.run(*command, exit_code=2).stderr
+    assert dfamin.run(*command, "--symbol-table", table).stdout == "payload: 1\n"
 
 
 @pytest.mark.parametrize("names, exit_code", [(["a", "b"], 0), (["b", "a"], 2), (["97", "98"], 2)])

@@ -104,6 +104,8 @@ def test_unambiguous_file_is_accepted(initialize, tmp_path, text, expected):
     ("notes,host\n#4,db-1\n", "line 2: line may be a comment or a node"),
     ("host,port\ndb-1:8100,8200\n", "line 2: "),
     ("host,port\ndb-1,7.400\n", 'line 2: port is "7.400"'),
+    ("db-1,9000.0\ndb-2,\n", "line 1: zone 9000.0 may be a port"),
+    ("host,port\ndb-1:8,\n", "line 2: port 8 may be a slot count"),
     ("db-1:8\n", "line 1: port 8 may be a slot count"),
     ("host,zone\ndb-1:22,east\n", "line 2: port 22 may be a slot count or the port of another service"),
 ])
