@@ -272,7 +272,7 @@ void SegmentWriter::add_later_holders(const Stripe& stripe) {
 }
 
 bool SegmentWriter::is_usable(NodeId node, const PlacementView& view) const {
-  if (!view.healthy_nodes.contains(node)) return false;
+  if (!view.healthy_nodes.contains(node) || view.placement->get_roster().is_absent(node)) return false;
   const auto entry = holders_.find(node);
   if (entry == holders_.end()) return true;
   const Holder& holder = entry->second;
@@ -290,9 +290,7 @@ std::optional<WritePlan> SegmentWriter::plan_attempt(const Write& write, const P
                        write.session->epoch_number};
   const auto count_surplus = [&](Clock::duration max_confirmation_age) {
     request.confirmed_outage = majority_probe_.get_confirmed_outage(max_confirmation_age);
-    std::erase_if(request.confirmed_outage, [&](NodeId node) {
-      return placement.get_topology().contains(node) && is_usable(node, view);
-    });
+    std::erase_if(request.confirmed_outage, request.is_usable);
     return count_surplus_holders(placement, request);
   };
   // Without a surplus, the write would wait for its slowest holder.
