@@ -1,0 +1,40 @@
+# Only the majority's side completes a write
+
+**Problem.** Above 31 nodes, a write waited for one data fragment and a third of a stripe. A cut-off minority has about half of each stripe, so
+it encoded its writes again among itself, acknowledged uploads and completed jobs.
+
+One stripe cannot tell the two sides apart. With 199 of 400 nodes down, the majority also has only 15 or 16 of its 31 holders, and must go on.
+
+| option | verdict |
+| --- | --- |
+| A quorum that survives any adjacent minority | It is 30 of 31, and 16 of 16, so a write would wait for its slowest holder. With 199 down, no write could reach it. |
+| A rebuild probes the segments of unpublished records | It leaves the uploads, and every later writer would need a check of its own. |
+| Leave out only nodes that the published placement log has suspended | It needs no message. But the majority could not write for the 20 s until the suspension, nor beside full disks, whose nodes are never suspended. |
+| Each write waits for a publication | Up to a second, or 200 ms on demand with 400 nodes. |
+| **A minimum of holders, waived for an outage that a majority confirms** | Chosen. No message while all is well. |
+
+None of the first four was built.
+
+**Decision.** A write needs one holder more than its stripe has parity: 18 of 31. A minority with that many holders is one whose loss destroys
+the stripe anyway. A writer that can use fewer in *any* stripe writes to none, since every minority has at most half of some stripe. It calls
+the nodes that it can use. If more than a minority of the members answers, the unusable ones count as holders for 10 s, while they stay unusable.
+
+- Only usable nodes count as answers. Otherwise a minority whose partition has just healed would confirm its own outdated view, and still write among itself.
+- The confirmation names the nodes. A plain lease on the majority would cover a partition that begins during the lease.
+
+**Cost.** On 400 nodes:
+
+| write | fragments and quorum in 0.5.0 | now |
+| --- | --- | --- |
+| large, 14 data fragments | 31, 25 | 31, 25 |
+| 32 KiB, 4 data fragments | 21, 15 | 22, 18 |
+| up to 8 KiB | 18, 12 | 22, 18 |
+
+So no write waits for its slowest four holders. While a stripe has at most 18 usable holders, each writing node calls the usable nodes once in 5 s.
+A cluster of over 31 members of which only a minority has ever started now stores nothing.
+
+TIMING
+
+**What remains.** A write that reaches its quorum in the instant before a partition can have its last fragments dropped. It then survives an
+adjacent third, as promised, but not the loss of that minority. A job's later writes fail, so nothing commits it, unless it was the last write of a commit.
+An upload's receipt travels with the client to the other side, so a cluster of over 31 nodes probes the segments when a part is finished.
