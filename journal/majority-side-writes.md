@@ -21,6 +21,7 @@ the nodes that it can use. If more than a minority of the members answers, the u
 
 - Only usable nodes count as answers. Otherwise a minority whose partition has just healed would confirm its own outdated view, and still write among itself.
 - The confirmation names the nodes. A plain lease on the majority would cover a partition that begins during the lease.
+- A write that has used up its encodings resends one plan. That kept the quorum from before the confirmation, and so failed in 4 of 15 runs of a test. Its quorum now follows.
 
 **Cost.** On 400 nodes:
 
@@ -32,8 +33,6 @@ the nodes that it can use. If more than a minority of the members answers, the u
 
 So no write waits for its slowest four holders. While a stripe has at most 18 usable holders, each writing node calls the usable nodes once in 5 s.
 A cluster of over 31 members of which only a minority has ever started now stores nothing.
-
-TIMING
 
 **What remains.** A write that reaches its quorum in the instant before a partition can have its last fragments dropped. It then survives an
 adjacent third, as promised, but not the loss of that minority. A job's later writes fail, so nothing commits it, unless it was the last write of a commit.

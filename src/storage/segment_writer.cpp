@@ -201,15 +201,21 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
   if (!plan.is_feasible() && plan.segment.size > kMaxSmallSegmentSize &&
       (write != active_writes_.front() || std::ranges::any_of(attempts, &Attempt::awaits_only_replies)))
     return;
-  if (attempts.empty() || plan.is_feasible() || attempts.back().plan.is_feasible()) {
+  const Locator locator = get_locator(plan.segment);
+  if (attempts.empty() || plan.is_feasible() || attempts.back().plan.is_feasible() ||
+      get_locator(attempts.back().plan.segment).placement_version != locator.placement_version) {
     const std::size_t fragment_count = plan.holders.size();
-    const Locator locator = get_locator(plan.segment);
     const Stripe& stripe = view->placement->get_job_log(write->group.job_id)
                                .get_stripes(locator.placement_version)[locator.stripe_index];
     attempts.push_back(
         {std::move(plan), std::vector(fragment_count, FragmentState::kUnsent), {view->placement, &stripe}});
-  } else if (Clock::now() - attempts.back().send_time < kResendInterval) {
-    return;
+  } else {
+    // Both plans copy the segment to the same stripe, whose quorum falls when an outage is confirmed.
+    Attempt& attempt = attempts.back();
+    attempt.plan.quorum = plan.quorum;
+    if (attempt.count_fragments(FragmentState::kDurable) >= plan.quorum)
+      return acknowledge_write(write, attempt);
+    if (Clock::now() - attempt.send_time < kResendInterval) return;
   }
   attempts.back().send_time = attempts.back().progress_time = Clock::now();
   send_fragments(write, lock);

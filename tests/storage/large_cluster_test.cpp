@@ -67,11 +67,14 @@ TEST_F(LargeClusterTest, MinorityWithAlmostAWholeStripeCompletesNoWrite) {
 TEST_F(LargeClusterTest, MinorityThatTakesAllNodesForHealthyCompletesNoWrite) {
   ASSERT_TRUE(wait_for_redundancy());
   for (NodeId node = 15; node < kNodeCount; ++node) cluster.stop_node(node);
-  std::future<SegmentRef> write =
-      cluster.open_store(0)->put_segment(make_random_bytes(100, 1), Retention::kInput);
-  ASSERT_EQ(write.wait_for(3s), std::future_status::timeout);
+  std::vector<std::future<SegmentRef>> writes;
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    stored.contents.push_back(make_random_bytes(100, seed));
+    writes.push_back(cluster.open_store(0)->put_segment(stored.contents.back(), Retention::kInput));
+  }
+  for (const auto& write : writes) ASSERT_EQ(write.wait_for(200ms), std::future_status::timeout);
   for (const NodeId node : {15, 16}) cluster.start_node(node);
-  stored = {{write.get()}, {make_random_bytes(100, 1)}};
+  for (auto& write : writes) stored.segments.push_back(write.get());
   stored.expect_readable(*cluster.open_store(1));
 }
 
