@@ -104,5 +104,16 @@ TEST_F(EtcdGatewayTest, TwoVotersDoNotWaitForASilentWitnessOnEachCall) {
   EXPECT_EQ(witness_call_count, 1);
 }
 
+TEST_F(EtcdGatewayTest, TwoVotersThatDifferBlockNoUpgrade) {
+  const FakeMember member(get_config(0).credentials, 0s, 200, R"({"members":[{},{}]})");
+  EtcdGateway gateway = make_gateway(member);
+  gateway.set_endpoints({member.get_url(), "other-voter", "desired-voter"});
+  const MemberReply reply = gateway.call_member("any", nlohmann::json::object(), {.attempt_timeout = 60s});
+  const auto contradict = [](const CallOptions&) { return false; };
+  EXPECT_THROW(gateway.confirm_reply(reply, 1, contradict), DamagedMemberError);
+  gateway.require_history({}, /*revision=*/1);
+  EXPECT_NO_THROW(gateway.confirm_reply(reply, 1, contradict));
+}
+
 }  // namespace
 }  // namespace dfamin

@@ -7,4 +7,7 @@ Found by a tester, which is a model. The job was `stalled` with a `lost` input, 
 **Fix.** The later stage wins, and the job [keeps its placement log](../../jobs-of-other-histories.md). Two related guesses were replaced. A database that has reached the revision of the upgrade, or is damaged,
 is now kept, and its absent jobs are named; a marker file restores them. And another ID of a rewritten record no longer shows a divergence, because one flipped bit there brought deleted jobs back.
 
+One of four runs of the new test then lost its quorum. The diverged record of the voters lacked one that registered 0.1 s after the election, so the coordinator removed it, while the survivor
+stopped its own member as damaged. A new coordinator now keeps a voter whose member runs for five failure timeouts.
+
 **Test.** `test_job_that_only_the_survivor_has_completed_stays_complete_under_another_placement`, `job_rescue_test.cpp`.

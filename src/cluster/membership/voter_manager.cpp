@@ -95,6 +95,10 @@ bool VoterManager::prepare_removal(const ClusterView& view, const std::vector<Et
   std::vector<VoterReport> live_voters = fetch_voter_reports(transport_, live_nodes);
   std::erase_if(live_voters, std::not_fn(&VoterReport::has_leader));
   if (2 * live_voters.size() <= other_voter_count) return false;
+  // It may be about to register, and be the only member that confirms the reads of another.
+  if (!node.alive && !node.removed && Clock::now() < start_time_ + replacement_delay_ &&
+      std::ranges::any_of(fetch_voter_reports(transport_, {node.address}), &VoterReport::is_running))
+    return false;
 
   const std::uint64_t member_id = members[removal_index].id;
   const auto successor = std::ranges::find_if(states, [&](const MemberState& state) {

@@ -195,6 +195,8 @@ void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
       if (Clock::now() >= deadline) break;
     }
     if (is_contradicted) {
+      // No third member can decide. The upgrade compares the other database once it has stored this one.
+      if (has_seen_unstored_history_ && has_few_voters(reply.endpoint)) return accept_reply();
       abandon_endpoint(reply.endpoint);
       throw DamagedMemberError(
           fmt::format("the etcd member {} differs from the others at revision {}", reply.endpoint, revision));
@@ -231,6 +233,7 @@ void EtcdGateway::record_revision(Revision revision) {
 void EtcdGateway::require_history(EtcdHistory history, Revision revision) {
   const std::lock_guard lock(mutex_);
   if (history != required_history_) checked_terms_.clear();
+  if (revision > 0 && !history.has_stored_records()) has_seen_unstored_history_ = true;
   required_history_ = std::move(history);
   followed_revision_ = revision;
 }

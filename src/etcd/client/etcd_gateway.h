@@ -119,6 +119,7 @@ class EtcdGateway {
   std::atomic<bool> is_aborted_ = false;
   std::atomic<bool> lacks_witness_ = false;
   std::atomic<bool> has_seen_damage_ = false;
+  std::atomic<bool> has_seen_unstored_history_ = false;  // As in an upgrade from a release before 0.5.0.
   std::atomic<std::size_t> voter_count_ = 0;
   std::atomic<Revision> seen_revision_ = 0;
   std::atomic<unsigned> regression_count_ = 0;  // Of consecutive linearizable replies below seen_revision_.

@@ -433,6 +433,8 @@ def test_two_voters_that_differ_lose_no_job_in_the_upgrade(tmp_path, small_input
         cluster.node_binary = BINARY
         cluster.start_processes([1, 0])
         wait_for_results(cluster, "first", "job")
+        # The coordinator may have happened to read the right one.
+        wait_until(lambda: get_revision(cluster, 0) == get_revision(cluster, 1))
         wait_for_discarded_databases(cluster)
 
 
