@@ -54,3 +54,4 @@ a job that the other history has accepted, and an ID of an earlier release may b
   The same holds for a client that deletes or replaces what the fork shows as an upload, while the later nodes have accepted it and have no copy of its input.
 - **Two accepted jobs with one ID** cannot exist at once, because the ID is in the checksums of their fragments. Nothing is lost: the second returns when the first is deleted.
 - **A deletion that a recovery of 0.3.0 took back** in the later voters' databases brings the job back as `lost`. A fork that never had the job lacks it in the same way, so its absence proves nothing.
+- **The logs of a fork and of the later voters** can still merge if the two sides cannot reach each other when both start with the new release, and then meet in the seconds before either has rebuilt etcd. No test reaches that window.
