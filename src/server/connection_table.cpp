@@ -3,8 +3,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/memory_budget.h"
 #include "server/limits.h"
@@ -29,25 +29,59 @@ bool ConnectionTable::add_connection(int descriptor) {
 
 bool ConnectionTable::try_begin_session(int descriptor, Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
-  if (sessions_.size() < max_session_count_) return sessions_.emplace(descriptor, now).second;
-  std::tuple victim(ConnectionState::kBusy, Clock::time_point::min(), 0);
-  for (const auto& [other_descriptor, start_time] : sessions_) {
-    const auto entry = entries_.find(other_descriptor);
-    if (entry == entries_.end() || !start_time) continue;
-    if (entry->second.state == ConnectionState::kUnauthenticated && now < *start_time + kMinSessionDuration)
-      continue;
-    victim = std::min(victim, {entry->second.state, entry->second.deadline, other_descriptor});
-  }
-  if (const auto [state, deadline, victim_descriptor] = victim; state != ConnectionState::kBusy) {
-    shutdown(victim_descriptor, SHUT_RDWR);
-    sessions_[victim_descriptor].reset();
-  }
+  if (!sessions_.contains(descriptor) &&
+      std::ranges::find(queue_, descriptor, &QueuedConnection::descriptor) == queue_.end())
+    queue_.push_back({descriptor, now});
+  assign_free_sessions(now);
+  if (sessions_.contains(descriptor)) return true;
+  evict_sessions(now);
   return false;
+}
+
+void ConnectionTable::assign_free_sessions(Clock::time_point now) {
+  while (!queue_.empty() && sessions_.size() < max_session_count_) {
+    const bool is_overloaded = now > queue_.front().arrival_time + kMaxFifoWaitDuration;
+    const auto next = is_overloaded ? std::prev(queue_.end()) : queue_.begin();
+    sessions_[next->descriptor] = {.start_time = now};
+    queue_.erase(next);
+  }
+}
+
+void ConnectionTable::evict_sessions(Clock::time_point now) {
+  std::vector<std::pair<Clock::time_point, int>> victims;
+  std::vector<std::pair<Clock::time_point, int>> unauthenticated;
+  std::size_t ending_count = 0;
+  for (const auto& [descriptor, session] : sessions_) {
+    const auto entry = entries_.find(descriptor);
+    if (entry == entries_.end() || session.is_evicted) {
+      ++ending_count;
+    } else if (entry->second.state == ConnectionState::kIdle) {
+      victims.emplace_back(entry->second.deadline, descriptor);
+    } else if (entry->second.state == ConnectionState::kUnauthenticated) {
+      unauthenticated.emplace_back(session.start_time, descriptor);
+    }
+  }
+  std::ranges::sort(victims);
+  // While handshakes succeed, the queue advances without this, and a slow one is probably that of a client.
+  if (now >= last_authentication_time_ + kMinSessionDuration) {
+    std::ranges::sort(unauthenticated);
+    for (std::size_t index = max_session_count_ / kProtectedSessionDivisor; index < unauthenticated.size();
+         ++index) {
+      if (now >= unauthenticated[index].first + kMinSessionDuration)
+        victims.push_back(unauthenticated[index]);
+    }
+  }
+  for (const auto& [time, descriptor] : victims) {
+    if (ending_count++ >= queue_.size()) return;
+    shutdown(descriptor, SHUT_RDWR);
+    sessions_.at(descriptor).is_evicted = true;
+  }
 }
 
 void ConnectionTable::remove_connection(int descriptor) {
   const std::scoped_lock lock(mutex_);
   sessions_.erase(descriptor);
+  std::erase_if(queue_, [&](const QueuedConnection& queued) { return queued.descriptor == descriptor; });
   if (const auto node = entries_.extract(descriptor)) release_memory(node.mapped());
 }
 
@@ -55,6 +89,8 @@ void ConnectionTable::set_state(int descriptor, ConnectionState state, Clock::ti
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(descriptor);
   if (found == entries_.end()) return;
+  if (found->second.state == ConnectionState::kUnauthenticated && state != ConnectionState::kUnauthenticated)
+    last_authentication_time_ = Clock::now();
   found->second.state = state;
   found->second.deadline = deadline;
   if (state != ConnectionState::kBusy) release_memory(found->second);

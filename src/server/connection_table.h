@@ -1,15 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <mutex>
-#include <optional>
 
 #include "base/clock.h"
 
 namespace dfamin {
 
-/// In order of eviction.
+/// In the order in which add_connection evicts.
 enum class ConnectionState : std::uint8_t { kUnauthenticated, kIdle, kBusy };
 
 /// The open connections of a server, with their deadlines and their reserved memory. It ends a connection by
@@ -23,8 +23,9 @@ class ConnectionTable {
   /// Returns false if all are busy.
   bool add_connection(int descriptor);
 
-  /// Returns whether the connection may allocate its session. If not, begins to evict another session in the
-  /// same order, whose memory is free only after its remove_connection.
+  /// Returns whether the connection may allocate its session. If not, it is queued and must call again, and
+  /// one session for each queued connection is evicted if limits.h allows it, the longest idle one first. The
+  /// memory of that is free only after its remove_connection.
   bool try_begin_session(int descriptor, Clock::time_point now);
 
   /// Must precede the closing of `descriptor`.
@@ -45,13 +46,26 @@ class ConnectionTable {
     std::size_t reserved_bytes = 0;
   };
 
+  struct Session {
+    Clock::time_point start_time;
+    bool is_evicted = false;
+  };
+
+  struct QueuedConnection {
+    int descriptor;
+    Clock::time_point arrival_time;
+  };
+
+  void assign_free_sessions(Clock::time_point now);
+  void evict_sessions(Clock::time_point now);
   void release_memory(Entry& entry);
 
   const std::size_t max_session_count_;
   std::mutex mutex_;  ///< Guards all members below.
   std::map<int, Entry> entries_;
-  /// The start time of each session, or nothing once it is evicted.
-  std::map<int, std::optional<Clock::time_point>> sessions_;
+  std::map<int, Session> sessions_;
+  std::deque<QueuedConnection> queue_;  ///< Those that wait for a session, oldest first.
+  Clock::time_point last_authentication_time_;
   std::size_t reserved_bytes_ = 0;
 };
 

@@ -21,8 +21,15 @@ constexpr std::size_t get_max_session_count(std::uint64_t memory_limit_bytes) {
   if (memory_limit_bytes == 0) return SIZE_MAX;
   return std::max(memory_limit_bytes, kMinMemoryLimitBytes) / kSessionMemoryDivisor / kSessionBytes;
 }
-/// An unauthenticated session is not evicted earlier, so that a burst of clients can finish their handshakes.
+/// An unauthenticated session is evicted only if it is this old, and no session has authenticated for as
+/// long.
 inline constexpr std::chrono::milliseconds kMinSessionDuration{500};
+/// The oldest unauthenticated sessions, up to the session count divided by this, are never evicted. Clients
+/// that are all slower than kMinSessionDuration would otherwise evict each other for ever.
+inline constexpr std::size_t kProtectedSessionDivisor = 4;
+/// While a connection has waited longer for a session, the newest one is served first: its client has not
+/// given up, and a flood of earlier connections does not delay it.
+inline constexpr std::chrono::milliseconds kMaxFifoWaitDuration{500};
 inline constexpr std::chrono::milliseconds kSessionPollInterval{50};
 
 /// Bodies up to this size need no admission: the session count bounds their memory.

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/clock.h"
@@ -83,6 +84,73 @@ TEST_F(ConnectionTableTest, ReleasesMemoryWhenARequestOrConnectionEnds) {
   EXPECT_TRUE(table.reserve_memory(second, kTransferMemoryBytes));
   table.remove_connection(second);
   EXPECT_TRUE(table.reserve_memory(first, kTransferMemoryBytes));
+}
+
+/// Each session belongs to a connection that has begun its handshake at `start_time`.
+class SessionQueueTest : public testing::Test {
+ public:
+  static constexpr std::size_t kSessionCount = get_max_session_count(kMinMemoryLimitBytes);
+  static constexpr std::size_t kProtectedCount = kSessionCount / kProtectedSessionDivisor;
+
+  SessionQueueTest() {
+    for (const SocketPair& session : sessions) {
+      table.add_connection(session.get_descriptor());
+      EXPECT_TRUE(table.try_begin_session(session.get_descriptor(), start_time));
+    }
+  }
+
+  /// Returns a negative descriptor, which stands for no socket.
+  int queue_connection(Clock::time_point now) {
+    table.add_connection(--last_descriptor);
+    EXPECT_FALSE(table.try_begin_session(last_descriptor, now));
+    return last_descriptor;
+  }
+
+  std::size_t count_evictions() const { return std::ranges::count_if(sessions, &SocketPair::is_shut_down); }
+
+  const Clock::time_point start_time = Clock::now() - 4 * kMinSessionDuration;
+  const std::array<SocketPair, kSessionCount> sessions;
+  ConnectionTable table{kMinMemoryLimitBytes};
+  int last_descriptor = 0;
+};
+
+TEST_F(SessionQueueTest, EvictsOneIdleSessionForEachQueuedConnection) {
+  for (const int index : {1, 2})
+    table.set_state(sessions.at(index).get_descriptor(), ConnectionState::kIdle, kNoDeadline);
+  const Clock::time_point now = Clock::now() + kMinSessionDuration;
+  EXPECT_FALSE(table.try_begin_session(queue_connection(now), now));
+  EXPECT_TRUE(sessions[1].is_shut_down());
+  EXPECT_EQ(count_evictions(), 1U);
+}
+
+TEST_F(SessionQueueTest, KeepsSlowHandshakesWhileOthersSucceed) {
+  const Clock::time_point now = Clock::now();
+  table.set_state(sessions[0].get_descriptor(), ConnectionState::kBusy, kNoDeadline);
+  const int queued = queue_connection(now);
+  EXPECT_EQ(count_evictions(), 0U);
+  EXPECT_FALSE(table.try_begin_session(queued, Clock::now() + kMinSessionDuration));
+  EXPECT_EQ(count_evictions(), 1U);
+}
+
+TEST_F(SessionQueueTest, StalledHandshakesKeepOnlyTheProtectedSessions) {
+  for (std::size_t count = 0; count < 2 * kSessionCount; ++count) queue_connection(start_time);
+  EXPECT_EQ(count_evictions(), 0U);
+  queue_connection(start_time + kMinSessionDuration);
+  EXPECT_EQ(count_evictions(), kSessionCount - kProtectedCount);
+}
+
+TEST_F(SessionQueueTest, ServesTheOldestConnectionUntilItHasWaitedLongAndThenTheNewest) {
+  const std::array queued{queue_connection(start_time), queue_connection(start_time),
+                          queue_connection(start_time), queue_connection(start_time)};
+  table.remove_connection(sessions[0].get_descriptor());
+  EXPECT_FALSE(table.try_begin_session(queued[1], start_time));
+  EXPECT_TRUE(table.try_begin_session(queued[0], start_time));
+
+  table.remove_connection(queued[3]);
+  table.remove_connection(sessions[1].get_descriptor());
+  const Clock::time_point later = start_time + 2 * kMaxFifoWaitDuration;
+  EXPECT_FALSE(table.try_begin_session(queued[1], later));
+  EXPECT_TRUE(table.try_begin_session(queued[2], later));
 }
 
 }  // namespace

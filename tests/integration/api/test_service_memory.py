@@ -1,11 +1,13 @@
 """Connections and request bodies stay within the services' share of a node's memory."""
 
 import resource
+import selectors
 import socket
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 from support.local_cluster import read_process_bytes, wait_until
@@ -30,19 +32,46 @@ def test_connections_without_a_token_take_no_memory_from_a_job(start_small_clust
     assert read_process_bytes(cluster.get_process_id(0), "VmHWM") <= 128 * MEBIBYTE
 
 
+def list_jobs_on(cluster, connection):
+    token = cluster.load_config()["token"]
+    connection.request("GET", "/v1/jobs", headers={"Authorization": f"Bearer {token}"})
+    assert connection.getresponse().read() == b"[]"
+
+
 def test_clients_beyond_the_sessions_of_a_small_node_are_served(start_small_cluster):
     cluster = start_small_cluster(1, 128)
     with ExitStack() as stack:
         for _ in range(150):
-            connection = cluster.open_connection()
-            stack.callback(connection.close)
-            token = cluster.load_config()["token"]
-            connection.request("GET", "/v1/jobs", headers={"Authorization": f"Bearer {token}"})
-            assert connection.getresponse().read() == b"[]"
+            list_jobs_on(cluster, stack.enter_context(closing(cluster.open_connection())))
+        slow_connection = stack.enter_context(closing(cluster.open_connection()))
+        slow_connection.connect()
+        time.sleep(1)  # Twice the time after which an unauthenticated session can be evicted.
+        list_jobs_on(cluster, stack.enter_context(closing(cluster.open_connection())))
+        list_jobs_on(cluster, slow_connection)
+
+
+def test_stalled_handshakes_that_reconnect_lock_out_no_client(start_small_cluster):
+    cluster = start_small_cluster(1, 128)
+    address = cluster.get_address()
+    with selectors.DefaultSelector() as selector, ThreadPoolExecutor(1) as executor:
+        def stall_handshake():
+            connection = socket.create_connection(address)
+            connection.sendall(b"\x16")
+            selector.register(connection, selectors.EVENT_READ)
+
+        for _ in range(500):
+            stall_handshake()
+        commands = executor.submit(lambda: [cluster.run("jobs") for _ in range(5)])
+        while not commands.done():
+            for key, _ in selector.select(timeout=0.1):
+                selector.unregister(key.fileobj).fileobj.close()
+                stall_handshake()
+        for key in selector.get_map().values():
+            key.fileobj.close()
+    commands.result()
 
 
 @pytest.mark.compute_bound
-@pytest.mark.needs_low_load
 def test_long_polls_leave_sessions_for_other_clients(start_small_cluster, small_input):
     cluster = start_small_cluster(1, 128)
     cluster.run("upload", "job", small_input)
