@@ -10,6 +10,8 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
+constexpr const char* kStepName = "solving a closure";
+
 /// Propagator never raises it.
 constexpr ClosureValue kSingletonValue = UINT32_MAX;
 
@@ -97,6 +99,7 @@ class PassRunner {
                            });
       const auto [total_hop_count, total_raised_count] = outgoing.finish_sending({hop_count, raised_count_});
       receive_results(outgoing);
+      index_.shard.report_step({kStepName});  // A pause point between the passes.
       if (total_hop_count == 0) return total_raised_count;
     }
     throw CorruptDataError("a closure value has outlived the radius of its source");
@@ -244,7 +247,7 @@ void Closure::send_sources_with(Outbox<std::byte>& messages, MessageExchange exc
 }
 
 std::uint64_t Closure::solve_equation() {
-  index_.shard.report_step({"solving a closure"});
+  index_.shard.report_step({kStepName});
   if (!has_sent_sources_ && sources_.finish_sending({send_sources()})[0] == 0) return 0;
   for (std::uint8_t& flags : flags_) flags |= (flags & kIsAlone) * (kIsKnownAlone / kIsAlone);
   return PassRunner(index_, values_, flags_).run_passes(sources_);

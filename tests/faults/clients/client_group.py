@@ -2,7 +2,7 @@
 
 import secrets
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
@@ -23,13 +23,15 @@ def run_clients(config_file: Path, history: HistoryWriter, workloads: Sequence[W
                 observer_config_file: Path | None = None,
                 max_priority: int = 0,
                 worker_counts: Sequence[int] = DEFAULT_WORKER_COUNTS,
-                submit_options: Sequence[str] = ()) -> Iterator[list[JobClient]]:
+                submit_options: Sequence[str] = (),
+                prepare_job: Callable[[str], None] | None = None) -> Iterator[list[JobClient]]:
     """Leaving the context declares the faults healed, and gives the clients `timeout` seconds to finish."""
     healed = threading.Event()
     stop = threading.Event()
     run_id = secrets.token_hex(2)  # Keeps the job names of several runs on one cluster distinct.
     clients = [JobClient(RecordingClient(f"{run_id}-client{index}", config_file, history), workloads,
-                         f"{seed}/client{index}", stop, max_priority, worker_counts, submit_options)
+                         f"{seed}/client{index}", stop, max_priority, worker_counts, submit_options,
+                         prepare_job)
                for index in range(client_count)]
     with ThreadPoolExecutor(client_count + OBSERVER_COUNT) as executor:
         client_futures = [executor.submit(client.run_jobs, healed) for client in clients]

@@ -4,7 +4,7 @@ import itertools
 import random
 import secrets
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from ..checker.liveness import BAD_INPUT_EXIT_CODE
 from ..history import Reply
@@ -27,8 +27,9 @@ class JobClient:
     def __init__(self, client: RecordingClient, workloads: Sequence[Workload], seed: str,
                  abort: threading.Event, max_priority: int = 0,
                  worker_counts: Sequence[int] = DEFAULT_WORKER_COUNTS,
-                 submit_options: Sequence[str] = ()) -> None:
-        """Once `abort` is set, the client repeats no command."""
+                 submit_options: Sequence[str] = (),
+                 prepare_job: Callable[[str], None] | None = None) -> None:
+        """Once `abort` is set, the client repeats no command. `prepare_job` gets the name of each new job."""
         self.last_completed_job_start_time = 0.0
         self.job_start_lock = threading.Lock()  # Its holder keeps the client from starting another job.
         self._client = client
@@ -39,6 +40,7 @@ class JobClient:
         self._max_priority = max_priority
         self._worker_counts = worker_counts
         self._submit_options = submit_options
+        self._prepare_job = prepare_job
         self._abort = abort
         self._retained_jobs: dict[str, Workload] = {}
         self._ambiguous_job_digests: dict[str, str] = {}  # Of the jobs that were offered another input.
@@ -58,6 +60,8 @@ class JobClient:
         with self.job_start_lock:
             start_time = self._client.history.get_time()
         self._client.history.record_event("job", job=job, expected=workload.expected)
+        if self._prepare_job:
+            self._prepare_job(job)
         if self._identity_random.random() < CREATE_PROBABILITY:
             self._create_job(job, workload)
         self._submit_job(job, workload)

@@ -48,6 +48,15 @@ class GrowthStep:
 
 
 @dataclass(frozen=True)
+class HeldKill:
+    """Kills the committer of a job that a pause point holds. Unlike a FaultStep, it cannot miss the job's
+    step, but the committer has no messages in flight."""
+
+    step_name: str  # As the job's status has it.
+    skipped_report_count: int = 0  # The first report of a step precedes all its operations.
+
+
+@dataclass(frozen=True)
 class Schedule:
     seed: int
     node_count: int
@@ -62,6 +71,7 @@ class Schedule:
     client_count: int = 2  # Each has one job at a time.
     worker_counts: tuple[int, ...] = DEFAULT_WORKER_COUNTS  # Each job asks for a random one of them.
     submit_options: tuple[str, ...] = ()
+    held_kill: HeldKill | None = None  # Precedes the steps.
 
 
 def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:

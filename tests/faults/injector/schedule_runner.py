@@ -13,6 +13,7 @@ from ..clients.workloads import Workload
 from ..history import PROGRESS_EVENT_TYPES
 from .catalog import DISK_CHANGES, FAULTS, LARGE_CLUSTER_SCOPES
 from .disk_faults import back_up_disks, replace_disks
+from .job_hold import JobHold
 from .log_watcher import LogWatcher
 from .process_faults import kill_nodes
 from .rejoin_monitor import RejoinMonitor, is_stall_unavoidable
@@ -61,6 +62,20 @@ class ScheduleRunner:
             self.rejoin_monitor.wait_until_rejoined()
             may_postpone_progress = False
         self._inject_fault(step, [], may_postpone_progress)
+
+    def run_held_kill(self, hold: JobHold) -> None:
+        try:
+            job = hold.wait_for_held_job()
+            [committer, *_] = poll_until(
+                lambda: (self._testbed.operator.run_command("status", job).output or {}).get("workers"),
+                f"job {job} has workers")
+            fields = {"fault": "kill", "nodes": [committer]}
+            self._history.record_event("fault_start", role="committer", trigger="pause point", **fields)
+            with kill_nodes(self._testbed, [committer]):
+                hold.release_jobs()
+            self._history.record_event("fault_end", **fields)
+        finally:
+            hold.release_jobs()
 
     def wait_until_redundant(self) -> None:
         with ExitStack() as stack:
@@ -158,16 +173,20 @@ class ScheduleRunner:
 
 def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory: Path) -> None:
     """Must run in the sandbox, once per process."""
+    hold = JobHold(schedule.held_kill, output_directory / "pauses")
     testbed = Testbed(schedule.node_count, output_directory, schedule.cluster_options)
     if schedule.waits_for_cluster:
         testbed.wait_until_redundant()
     config_file = testbed.config_file if schedule.clients_use_voters else testbed.non_voter_config_file
     with run_clients(config_file, testbed.history, workloads, schedule.seed, schedule.client_count,
                      observer_config_file=testbed.config_file, max_priority=schedule.max_priority,
-                     worker_counts=schedule.worker_counts, submit_options=schedule.submit_options) as clients:
+                     worker_counts=schedule.worker_counts, submit_options=schedule.submit_options,
+                     prepare_job=hold.add_job) as clients:
         runner = ScheduleRunner(testbed, clients, schedule)
         try:
             poll_until(testbed.refresh_cluster_status, "the cluster has a coordinator")
+            if schedule.held_kill:
+                runner.run_held_kill(hold)
             for step in schedule.steps:
                 runner.run_step(step)
             runner.rejoin_monitor.wait_until_rejoined()

@@ -36,14 +36,19 @@ class JobPause:
         temporary_file.write_text(json.dumps(self._condition))
         temporary_file.replace(self._file)
 
+    def read_position(self) -> dict[str, Any]:
+        """Returns the point at which the job has paused for the current condition, or an empty dictionary."""
+        position = json.loads(self._marker.read_text()) if self._marker.exists() else {}
+        return position if position.get("number") == self._condition["number"] else {}
+
     def wait_until_reached(self, cluster: CommandRunner) -> Any:
         """Returns the job's status once it shows the point. With `is_save`, the checkpoint is committed."""
         def get_paused_status() -> Any:
             # The marker is read first, so that the status is not older than the pause.
-            position = json.loads(self._marker.read_text()) if self._marker.exists() else {}
+            position = self.read_position()
             status = cluster.run_json("status", self._name)
             assert status["state"] not in ("complete", "failed"), f"no pause at {self._condition}: {status}"
-            if position.get("number") != self._condition["number"] or status["state"] != "running":
+            if not position or status["state"] != "running":
                 return None
             if self._condition["is_save"]:
                 return status["committed_round"] >= position["round"] and status
