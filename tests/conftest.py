@@ -42,6 +42,10 @@ def is_compute_bound(item):
     return item.get_closest_marker("compute_bound") is not None
 
 
+def needs_low_load(item):
+    return item.get_closest_marker("needs_low_load") is not None
+
+
 def pytest_collection_modifyitems(items):
     """The tests that are usually long come first, so that all processes end at about the same time. Those
     with `needs_low_load` precede the tests of `MachineCluster`, which mostly wait."""
@@ -50,7 +54,7 @@ def pytest_collection_modifyitems(items):
                 and PRIVATE_CLUSTER_NAMES.isdisjoint([*item.fixturenames, *vars(item.module)]))
 
     def get_stage(item):
-        if item.get_closest_marker("needs_low_load"):
+        if needs_low_load(item):
             return 2
         if is_compute_bound(item):
             return 0
@@ -65,7 +69,7 @@ def pytest_collection_modifyitems(items):
 def pytest_runtest_protocol(item):
     with ExitStack() as stack:
         if core_slots := item.config.stash.get(CORE_SLOTS, None):
-            stack.enter_context(core_slots.reserve_cores(needs_two_slots=is_compute_bound(item)))
+            stack.enter_context(core_slots.reserve_cores(is_compute_bound(item), needs_low_load(item)))
         item.stash[EVIDENCE] = EvidenceCollector()
         yield
     for path in Path(os.environ["DFAMIN_TEST_PAUSE_DIRECTORY"]).glob("*.pause*"):

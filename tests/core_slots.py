@@ -20,13 +20,15 @@ class CoreSlots:
         self._set_affinity([worker_index])
 
     @contextmanager
-    def reserve_cores(self, needs_two_slots: bool) -> Iterator[None]:
-        """The second slot is that of the neighboring process, whose test must end first."""
-        slots = sorted({self._worker_index, self._worker_index ^ needs_two_slots})
+    def reserve_cores(self, is_compute_bound: bool, needs_low_load: bool) -> Iterator[None]:
+        """A compute-bound test also gets the slot of the neighboring process, whose test must end first. One
+        that `needs_low_load` overlaps with no other compute-bound test on any cores."""
+        slots = sorted({self._worker_index, self._worker_index ^ is_compute_bound})
+        locks = {"machine": fcntl.LOCK_EX if needs_low_load else fcntl.LOCK_SH} if is_compute_bound else {}
+        locks |= {f"slot-{slot}": fcntl.LOCK_EX for slot in slots}
         with ExitStack() as stack:
-            for slot in slots:
-                lock_file = stack.enter_context(open(self._lock_directory / f"slot-{slot}.lock", "w"))
-                fcntl.flock(lock_file, fcntl.LOCK_EX)
+            for name, mode in locks.items():
+                fcntl.flock(stack.enter_context(open(self._lock_directory / f"{name}.lock", "w")), mode)
             self._set_affinity(slots)
             stack.callback(self._set_affinity, [self._worker_index])
             yield

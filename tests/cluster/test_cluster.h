@@ -1,6 +1,7 @@
 // Nodes that consist of a transport and a Membership only. They run in this process, with real etcd members.
 #pragma once
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
@@ -59,26 +60,20 @@ class ClusterTest : public testing::Test {
   /// Waits until all running nodes see exactly each other as alive, one of them as the coordinator, and no
   /// pending change of the voters.
   void wait_until_settled() {
-    const auto is_settled = [this](const auto& entry) {
-      const auto view = entry.second->membership.get_view();
-      const auto is_current = [this](const auto& node) {
-        return node.second.alive == nodes_.contains(node.first);
-      };
-      return view->coordinator && nodes_.contains(view->coordinator->node_id) &&
-             view->nodes.size() >= nodes_.size() && std::ranges::all_of(view->nodes, is_current) &&
-             !view->desired_voters.empty() && get_voter_record(*view).current == view->desired_voters &&
-             (!view->desired_voters.contains(entry.first) || is_voting(entry.first));
-    };
-    if (!wait_until([&] { return std::ranges::all_of(nodes_, is_settled); }))
-      throw std::runtime_error("the cluster does not settle");
+    // A TLS handshake for each member and poll would load a busy machine, and often time out on it.
+    std::map<NodeId, EtcdClient> members;
+    for (const auto& [node_id, node] : nodes_) {
+      EtcdClientOptions options = get_member_options(node_id);
+      options.tracks_history = false;  // The member may be replaced between two polls.
+      members.emplace(node_id, std::move(options));
+    }
+    std::string obstacle;
+    if (!wait_until([&] { return (obstacle = describe_unsettled_node(members)).empty(); }))
+      throw std::runtime_error("the cluster does not settle: " + obstacle);
   }
 
   /// A client of the one member on `node_id`.
-  EtcdClient connect_member(NodeId node_id) const {
-    const NodeConfig config = get_config(node_id);
-    return EtcdClient(
-        {.endpoints = {config.address.get_etcd_client_url()}, .credentials = config.credentials});
-  }
+  EtcdClient connect_member(NodeId node_id) const { return EtcdClient(get_member_options(node_id)); }
 
   ClusterDirectory get_directory() const { return ClusterDirectory(directory_.get_path() / "cluster"); }
   Membership& get_node(NodeId node_id) { return nodes_.at(node_id)->membership; }
@@ -99,12 +94,44 @@ class ClusterTest : public testing::Test {
     Membership membership;
   };
 
-  bool is_voting(NodeId node_id) const try {
-    EtcdClient member = connect_member(node_id);
+  EtcdClientOptions get_member_options(NodeId node_id) const {
+    const NodeConfig config = get_config(node_id);
+    return {.endpoints = {config.address.get_etcd_client_url()}, .credentials = config.credentials};
+  }
+
+  /// Returns an empty string if all nodes have settled.
+  std::string describe_unsettled_node(std::map<NodeId, EtcdClient>& members) const {
+    std::vector<NodeId> voters;
+    for (const auto& [node_id, node] : nodes_) {
+      const auto view = node->membership.get_view();
+      if (const std::string obstacle = describe_unsettled_view(*view); !obstacle.empty())
+        return fmt::format("node {}: {}", node_id, obstacle);
+      if (view->desired_voters.contains(node_id)) voters.push_back(node_id);
+    }
+    for (const NodeId node_id : voters) {
+      if (const std::string obstacle = describe_missing_vote(node_id, members.at(node_id)); !obstacle.empty())
+        return fmt::format("node {}: {}", node_id, obstacle);
+    }
+    return "";
+  }
+
+  std::string describe_unsettled_view(const ClusterView& view) const {
+    if (!view.coordinator || !nodes_.contains(view.coordinator->node_id)) return "no coordinator runs";
+    if (view.nodes.size() < nodes_.size()) return fmt::format("it knows only {} nodes", view.nodes.size());
+    for (const auto& [node_id, node] : view.nodes) {
+      if (node.alive != nodes_.contains(node_id))
+        return fmt::format("node {} has alive={}", node_id, node.alive);
+    }
+    const bool has_desired_voters =
+        !view.desired_voters.empty() && get_voter_record(view).current == view.desired_voters;
+    return has_desired_voters ? "" : "the voters are not the desired ones";
+  }
+
+  std::string describe_missing_vote(NodeId node_id, EtcdClient& member) const try {
     member.get_key("any");
-    return std::filesystem::exists(NodeFiles(get_config(node_id)).members);
-  } catch (const UnavailableError&) {
-    return false;
+    return std::filesystem::exists(NodeFiles(get_config(node_id)).members) ? "" : "it has no list of members";
+  } catch (const UnavailableError& error) {
+    return fmt::format("its etcd member serves no read: {}", error.what());
   }
 
   TemporaryDirectory directory_;
