@@ -7,6 +7,7 @@ import struct
 from dataclasses import dataclass
 
 import pytest
+from support.job_steps import get_lowest_resumed_round, list_fault_causes
 from support.local_cluster import wait_until
 from support.pause_points import JobPause
 from support.small_automata import HEADER, read_table
@@ -188,11 +189,12 @@ def test_job_keeps_64_bit_ids_across_a_recovery(start_cluster, small_input, tmp_
     cluster = start_cluster(3)
     with JobPause("job", min_round=3, is_save=True) as pause:
         cluster.run("submit", "job", small_input, "--workers", 3, "--id-bits", 64)
-        cluster.signal_node(pause.wait_until_reached(cluster)["workers"][0], signal.SIGKILL)
-        wait_until(lambda: cluster.run_json("status", "job")["recoveries"])
+        paused = pause.wait_until_reached(cluster)
+        cluster.signal_node(paused["workers"][0], signal.SIGKILL)
+        wait_until(lambda: list_fault_causes(cluster.run_json("status", "job"), paused))
     status = cluster.run_json("wait", "job")
     expected_report, *expected_files = run_minimize(cluster, tmp_path, small_input)
     assert (status["id_bits"], status["attempt"]) == (64, 1)
-    assert status["recoveries"][0]["resumed_from_round"] >= 3
+    assert get_lowest_resumed_round(status, paused) >= 3
     assert status["numbering_digest"] == expected_report["numbering_digest"]
     assert download_files(cluster, "job", tmp_path) == expected_files

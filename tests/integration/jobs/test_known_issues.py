@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 import pytest
-from support.job_steps import SCRATCH_RETENTION, hold_deep_job
+from support.job_steps import SCRATCH_RETENTION, get_lowest_resumed_round, hold_deep_job
 from support.known_issues import KnownIssueError, require_promise
 from support.local_cluster import wait_until
 from support.recorded_cluster import restore_cluster
@@ -37,9 +37,8 @@ def test_job_keeps_its_rounds_after_a_lost_checkpoint(start_cluster, tmp_path):
     for pack in cluster.directory.glob(f"node-*/data/fragments/*-{SCRATCH_RETENTION}-*.pack"):
         pack.unlink()
     cluster.start_nodes()
-    recoveries = cluster.run_json("wait", "deep")["recoveries"][len(held["recoveries"]):]
-    require_promise(min(recovery["resumed_from_round"] for recovery in recoveries) >= held["committed_round"],
-                    recoveries)
+    status = cluster.run_json("wait", "deep")
+    require_promise(get_lowest_resumed_round(status, held) >= held["committed_round"], status["recoveries"])
 
 
 def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, tmp_path):
@@ -67,5 +66,4 @@ def test_job_keeps_its_rounds_after_an_upgrade_from_before_0_3_0(tmp_path, relea
     with restore_cluster(tmp_path, release) as cluster:
         cluster.start_nodes()
         status = cluster.run_json("wait", "running")
-    recovery = status["recoveries"][-1]
-    require_promise(status["attempt"] == 1 and recovery["resumed_from_round"] > 0, recovery)
+    require_promise(status["attempt"] == 1 and get_lowest_resumed_round(status) > 0, status["recoveries"])

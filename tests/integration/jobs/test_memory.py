@@ -7,6 +7,7 @@ import resource
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from support.job_steps import list_fault_causes
 from support.local_cluster import read_process_bytes, wait_until
 from support.pause_points import JobPause
 from support.small_automata import write_table
@@ -133,7 +134,7 @@ def test_large_rule_set_fits_60_bytes_a_state(start_small_cluster, dfamin, tmp_p
     cluster = start_small_cluster(2, limit_mib, thread_count=2)
     status = cluster.run_json("submit", "product", path, "--wait")
     assert status["minimal_state_count"] == expected["minimal_state_count"]
-    assert status["recoveries"] == []
+    assert list_fault_causes(status) == []
 
 
 @pytest.mark.compute_bound

@@ -8,7 +8,8 @@ from contextlib import ExitStack
 
 import pytest
 from support.cluster_steps import restart_with_setting
-from support.job_steps import SCRATCH_RETENTION, get_next_recovery, hold_deep_job, wait_for_status
+from support.job_steps import (SCRATCH_RETENTION, get_lowest_resumed_round, hold_deep_job, list_fault_causes,
+                               wait_for_status)
 from support.local_cluster import wait_until
 from support.pause_points import JobPause
 
@@ -32,8 +33,7 @@ def assert_recovers(cluster, status_before_fault, expected_result):
     status = cluster.run_json("wait", "deep")
     assert {field: status[field] for field in RESULT_FIELDS} == expected_result
     assert status["attempt"] == 1
-    recovery = get_next_recovery(status, status_before_fault)
-    assert recovery["resumed_from_round"] >= status_before_fault["committed_round"]
+    assert get_lowest_resumed_round(status, status_before_fault) >= status_before_fault["committed_round"]
     return status
 
 
@@ -58,7 +58,7 @@ def test_job_resumes_after_a_node_is_killed(start_cluster, deep_input, expected_
     assert status["phase_seconds"]["outage"] > 0
     elapsed_seconds = status["finished_at"] - status["created_at"]
     assert sum(status["phase_seconds"].values()) == pytest.approx(elapsed_seconds, abs=0.1)
-    cause = status["recoveries"][0]["cause"]
+    cause = list_fault_causes(status)[0]
     waited = cluster.run("wait", "deep")
     assert cause in waited.stderr and cause in waited.stdout
     page = cluster.send_request("GET", "/?job=deep", node_id=(node_id + 1) % 3)
@@ -95,8 +95,8 @@ def test_coordinator_that_resigns_leaves_the_running_epoch(start_cluster, small_
                                          read_log(coordinator))[-1]
     assert int(worker_count) == len(peers)
     wait_until(lambda: all(f"epoch_joined job=job epoch={epoch} " in read_log(peer) for peer in peers))
-    [recovery, *_] = cluster.run_json("status", "job")["recoveries"]
-    assert "most nodes did not answer the coordinator" in recovery["cause"]
+    [cause, *_] = list_fault_causes(cluster.run_json("status", "job"))
+    assert "most nodes did not answer the coordinator" in cause
 
 
 def test_job_resumes_after_all_nodes_are_killed(start_cluster, deep_input, expected_result):
@@ -210,7 +210,7 @@ def test_urgent_job_interrupts_another_which_resumes(start_cluster, deep_input, 
         assert cluster.run_json("submit", "last", small_input, *last_options)["queue_position"] == 1
         urgent_status = cluster.run_json("submit", "urgent", small_input, "--priority", 1, "--wait")
     status = assert_recovers(cluster, held_status, expected_result)
-    assert "interrupted by job urgent" in get_next_recovery(status, held_status)["cause"]
+    assert "interrupted by job urgent" in list_fault_causes(status, held_status)[0]
     last_status = cluster.run_json("wait", "last")
     assert urgent_status["finished_at"] < status["finished_at"] < last_status["finished_at"]
 

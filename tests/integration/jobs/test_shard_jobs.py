@@ -10,6 +10,7 @@ from dataclasses import replace
 
 import pytest
 from support import local_cluster
+from support.job_steps import list_fault_causes
 from support.local_cluster import wait_until
 from support.mutant_binary import MUTANT_VARIABLE, Mutant, build_mutant_binary
 from support.pause_points import JobPause
@@ -53,7 +54,7 @@ def test_job_agrees_with_the_reference(cluster, job_name, tmp_path, seed, id_cou
     for field in ("state_count", "id_count", "label_count", "shard_count", "input_digest", "digest",
                   "numbering_digest"):
         assert status[field] == report[field], field
-    assert (status["attempt"], status["recoveries"], status["id_bits"]) == (1, [], id_bits)
+    assert (status["attempt"], list_fault_causes(status), status["id_bits"]) == (1, [], id_bits)
     assert status["phase_seconds"]["grouping"] > 0
     for index in range(3):
         cluster.run("download", job_name, "-o", "part.dfa", "--part", f"{index}/3",
@@ -155,8 +156,7 @@ def test_job_survives_a_killed_worker_in_each_step(start_cluster, job_name, tmp_
             status = pause.wait_until_reached(cluster)
             assert status["phase"] == ("load" if step.startswith("checking") else "grouping")
             cluster.signal_node(status["workers"][0], signal.SIGKILL)
-            count = status["recovery_count"]
-            wait_until(lambda: cluster.run_json("status", job_name)["recovery_count"] > count)
+            wait_until(lambda: list_fault_causes(cluster.run_json("status", job_name), status))
             cluster.start_nodes()
     assert cluster.run_json("wait", job_name)["attempt"] == 1
     check_download(cluster, job_name, tmp_path, records)

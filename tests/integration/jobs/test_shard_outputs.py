@@ -8,6 +8,7 @@ import xxhash
 from support import local_cluster
 from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from support.fragments import RESULT_RETENTION, list_fragments
+from support.job_steps import get_lowest_resumed_round
 from support.pause_points import JobPause
 from support.reference_shards import Records, encode_shard
 from support.response_proxy import run_response_proxy
@@ -122,10 +123,10 @@ def test_running_job_of_release_0_5_0_resumes_and_gets_digests(start_cluster, sh
         patch.setattr(local_cluster, "BINARY", find_release_binary("0.5.0"))
         cluster = start_cluster(1)
         cluster.run("submit", "job", shard)
-        committed_round = pause.wait_until_reached(cluster)["committed_round"]
+        paused = pause.wait_until_reached(cluster)
         cluster.stop_nodes()
     cluster.start_nodes()
     status = cluster.run_json("wait", "job")
-    assert status["attempt"] == 1 and status["recoveries"][-1]["resumed_from_round"] >= committed_round
+    assert status["attempt"] == 1 and get_lowest_resumed_round(status, paused) >= paused["committed_round"]
     assert status["state_id_digest"]
     assert read_outputs(cluster, tmp_path, "download", "job") == expected_outputs

@@ -3,7 +3,7 @@
 import signal
 from pathlib import Path
 
-from support.job_steps import get_next_recovery, wait_for_status
+from support.job_steps import get_lowest_resumed_round, list_fault_causes, wait_for_status
 from support.local_cluster import wait_until
 from support.pause_points import JobPause
 
@@ -73,9 +73,9 @@ def test_node_drains_on_sigterm_and_its_job_takes_it_up_again(start_cluster, sma
         return wait_for_status(cluster, "job", lambda job: job["workers"] and node_id not in job["workers"])
 
     first_node = cluster.run_json("cluster", "status")["coordinator"]
-    recovery = get_next_recovery(drain_node(first_node), status)
-    assert f"node {first_node} got SIGTERM" in recovery["cause"]
-    assert recovery["resumed_from_round"] >= status["committed_round"]
+    drained_status = drain_node(first_node)
+    assert f"node {first_node} got SIGTERM" in list_fault_causes(drained_status, status)[0]
+    assert get_lowest_resumed_round(drained_status, status) >= status["committed_round"]
     cluster.start_nodes()
     assert first_node in drain_node((first_node + 1) % 3)["workers"]
     pause.release_job()

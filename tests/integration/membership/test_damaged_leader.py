@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 from support.etcd_faults import DAMAGES as KEY_DAMAGES
+from support.etcd_faults import find_leader
 from support.job_steps import assert_downloads, complete_job
 from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster
@@ -31,14 +32,6 @@ def append_log_entries(cluster, node_id, entry_count):
 
     with ThreadPoolExecutor(CONNECTION_COUNT) as executor:
         list(executor.map(write_keys, range(CONNECTION_COUNT)))
-
-
-def find_leader(cluster, node_ids=None):
-    """Returns a list with the node ID of the leader, or an empty one."""
-    statuses = {node_id: cluster.call_etcd(node_id, "maintenance/status", {})
-                for node_id in node_ids or cluster.processes}
-    return [node_id for node_id, status in statuses.items()
-            if status and status.get("leader") == status["header"]["member_id"]]
 
 
 def read_job_record(cluster, node_id, key=JOB_KEY):

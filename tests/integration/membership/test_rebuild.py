@@ -10,7 +10,7 @@ import pytest
 from support.cluster_steps import replace_directory, request_recovery
 from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from support.etcd_faults import destroy_etcd
-from support.job_steps import assert_downloads, complete_job, get_next_recovery, list_jobs
+from support.job_steps import assert_downloads, complete_job, get_lowest_resumed_round, list_jobs
 from support.local_cluster import BINARY, run_program, wait_until
 from support.machine_cluster import MachineCluster
 from support.pause_points import JobPause
@@ -39,7 +39,7 @@ def test_jobs_of_every_state_survive_the_loss_of_all_databases(tmp_path, small_i
         pause.release_job()
         status = cluster.run_json("wait", "running")
         assert status["attempt"] == 1
-        assert get_next_recovery(status, paused)["resumed_from_round"] >= paused["committed_round"]
+        assert get_lowest_resumed_round(status, paused) >= paused["committed_round"]
         cluster.run("submit", "uploading", *cluster.make_digest_option(small_input), "--wait")
         cluster.run("wait", "queued")
         cluster.start_all()
@@ -214,7 +214,7 @@ def test_job_resumes_after_the_machines_of_all_voters_are_destroyed(tmp_path, sm
         pause.release_job()
         status = cluster.run_json("wait", "job")
         assert status["attempt"] == 1
-        assert get_next_recovery(status, paused)["resumed_from_round"] >= paused["committed_round"]
+        assert get_lowest_resumed_round(status, paused) >= paused["committed_round"]
         for name in ("complete", "job"):
             assert_downloads(cluster, name, digest)
         assert all(process.poll() is None for process in cluster.processes.values())

@@ -16,6 +16,14 @@ PARTS = "job/part/job/"
 LOST_REVISION_COUNT = 100
 
 
+def find_leader(cluster, node_ids=None):
+    """Returns a list with the node ID of the leader, or an empty one."""
+    statuses = {node_id: cluster.call_etcd(node_id, "maintenance/status", {})
+                for node_id in node_ids or cluster.processes}
+    return [node_id for node_id, status in statuses.items()
+            if status and status.get("leader") == status["header"]["member_id"]]
+
+
 def flip_last_bit(match):
     return match[0][:-1] + bytes([match[0][-1] ^ 1])
 

@@ -1,5 +1,6 @@
 """Creates, awaits and checks jobs on a cluster."""
 
+import re
 from contextlib import contextmanager
 
 from .local_cluster import wait_until
@@ -7,6 +8,8 @@ from .pause_points import JobPause
 
 RESULT_FIELDS = ["digest", "numbering_digest", "minimal_state_count", "state_count", "round"]
 SCRATCH_RETENTION = 1  # In the names of the files that hold checkpoints and logs.
+# A job with several workers can have such a recovery at any time, without a fault of the test.
+SPONTANEOUS_CAUSE = re.compile(r"it grew from \d+ to \d+ workers|[^;:]* ran much slower than the others")
 
 
 def complete_job(cluster, name, input_file):
@@ -32,10 +35,23 @@ def wait_for_status(cluster, name, condition):
     return wait_until(lambda: condition(status := cluster.run_json("status", name)) and status)
 
 
+def list_new_recoveries(status, earlier_status=None):
+    return status["recoveries"][len(earlier_status["recoveries"]) if earlier_status else 0:]
+
+
 def get_next_recovery(status, earlier_status):
-    """Returns the first recovery in `status` that `earlier_status` lacks. A job can recover before the fault
-    of a test, as when it grows."""
-    return status["recoveries"][len(earlier_status["recoveries"])]
+    return list_new_recoveries(status, earlier_status)[0]
+
+
+def list_fault_causes(status, earlier_status=None):
+    """Returns the causes of the recoveries since `earlier_status`, except for SPONTANEOUS_CAUSE."""
+    return [recovery["cause"] for recovery in list_new_recoveries(status, earlier_status)
+            if not SPONTANEOUS_CAUSE.fullmatch(recovery["cause"])]
+
+
+def get_lowest_resumed_round(status, earlier_status=None):
+    """Covers all recoveries since `earlier_status`, whatever their causes. There must be one."""
+    return min(recovery["resumed_from_round"] for recovery in list_new_recoveries(status, earlier_status))
 
 
 @contextmanager
