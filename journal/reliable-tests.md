@@ -83,6 +83,37 @@ Three CI runs in a row each failed in another test. Reading the tests found two 
 In the same overload, progress checks took 121 s of 180 in `frequent2`, 138 s in `unequal1`, and at most 47 s in 11 other schedules. The host stole
 17 to 45% of the processor time in most samples with all cores busy, and 1 to 2% in those with idle cores. So these two no longer start with the other heavy tests.
 
+## The rare failures that a review predicted
+
+**`ReplacesAVoterThatIsGone`.** We ran copies of it at once, on cores that other work shared. Each copy has nine etcd members at nice -10.
+
+| copies a core | before | after |
+| --- | --- | --- |
+| 2 | 0 of 18 failed | |
+| 3.5 to 3.7 | 2 of 22 | 0 of 14 |
+| 5 | 12 of 20 | 18 of 20, with only the first of the two changes below |
+
+Every failure was the wait for a settled cluster. In most, the members lacked the processor time to form it. In a few, all nodes had registered and the
+test's own reads timed out: each poll made a TLS handshake with each member, and all nine had to succeed in a row. The wait now keeps its connections,
+reads only once all views agree, and names its obstacle. We cannot show that the one earlier failure, which has no log, had this cause. The unit tests that run nodes now have a CI step
+after the builds.
+
+Not changed: until a member first answers, the supervisor's check of it has a timeout of 1 s that does not grow. In these runs it restarted members
+after 20 s that were probably just starved.
+
+**Required coverage of the schedules.** Only two entries raced a step: the epochs interrupted in the output and in a closure. `trigger NAME` needs only a
+line of a log or trace, which stays there. Both schedules now begin with the kill of a held job, and keep all their other faults.
+
+- The first report of a closure precedes its first operation, so a kill there counts for the step before. The closure now also reports between its passes.
+- Holding rank 0 in the output does not force a theft: in `damaged_scratch` it has no further task. That job has over 20 thefts anyway.
+- The count of postponements follows from the faults: a partition and reboots that together exceed half of the voters cannot end in a rejoin. It stays exact.
+
+**Five voters without a majority.** By reading, the test had two races. It demanded "only 5 of 11" of the first report, although the count is lower until all five have
+answered. And its one deletion had to reach etcd during the election that the kill of four voters can cause. We guessed that the second was the frequent
+one, but 4 of 4 runs passed in which the leader was always killed.
+
+**Sessions.** See [the evicted handshakes](bugs/clients/slow-handshakes-are-evicted.md).
+
 ## Continuous integration
 
 - The objects, the released programs and the passes of clang-tidy are cached outside the checkout. One source took 24 s to check, and 0.45 s from the cache.
