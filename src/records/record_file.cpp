@@ -1,5 +1,6 @@
 #include "records/record_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -210,9 +211,8 @@ void RecordFile::save_content(const StoreContent& content, const RecordChanges& 
   try {
     file_->write_at(size_, frame);
   } catch (const std::system_error&) {
-    stamp_ =
-        read_descriptor_stamp(*file_);  // Each attempt on a full disk would otherwise cost a verification.
-    throw;
+    stamp_ = read_descriptor_stamp(*file_);  // The failed write is no damage.
+    return rewrite_content(content);         // On a full disk, that drops the superseded changes.
   }
   try {
     file_->sync_to_disk();
@@ -229,6 +229,9 @@ void RecordFile::save_content(const StoreContent& content, const RecordChanges& 
 
 void RecordFile::rewrite_content(const StoreContent& content) {
   if (std::filesystem::create_directory(path_.parent_path())) sync_directory(path_.parent_path() / "..");
+  std::filesystem::remove(reserve_path_);
+  reserved_size_ = 0;
+  absl::Cleanup restore_reserve = [this] { reserve_space(); };
   AtomicFile output(path_, kPrivateFileMode);
   std::uint64_t size = sizeof(FileHeader);
   std::uint64_t checksum = 0;
@@ -248,17 +251,24 @@ void RecordFile::rewrite_content(const StoreContent& content) {
   size_ = size;
   checksum_ = checksum;
   rewrite_size_ = 2 * size + kMinGrowthBytes;
-  reserved_size_ = 0;
-  reserve_space();
+  std::move(restore_reserve).Invoke();
   stamp_ = read_descriptor_stamp(*file_);
   is_damaged_ = false;
 }
 
-/// A full disk is freed by deleting jobs, which needs room for their tombstones.
+/// A full disk is freed by deleting jobs, which needs room for their tombstones. Other changes can use that
+/// up, so there is also room for a rewrite, which frees it again.
 void RecordFile::reserve_space() {
   if (size_ + kReservedBytes / 2 < reserved_size_) return;
-  if (fallocate(file_->get_descriptor(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size_), kReservedBytes) == 0)
-    reserved_size_ = size_ + kReservedBytes;
+  const auto allocate_blocks = [](const File& file, std::uint64_t size) {
+    return fallocate(file.get_descriptor(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size)) == 0;
+  };
+  try {
+    allocate_blocks(File(reserve_path_, O_WRONLY | O_CREAT, kPrivateFileMode), size_ + kReservedBytes);
+  } catch (const std::system_error& error) {
+    spdlog::debug("no space is reserved for a rewrite of the records: {}", error.what());
+  }
+  if (file_ && allocate_blocks(*file_, size_ + kReservedBytes)) reserved_size_ = size_ + kReservedBytes;
 }
 
 }  // namespace dfamin

@@ -6,12 +6,15 @@ import re
 import shutil
 import signal
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from support.etcd_faults import PARTS, damage_all_databases, make_range
 from support.job_steps import assert_downloads, complete_job, get_next_recovery
 from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster
+from support.part_files import write_single_state_parts
 from support.pause_points import JobPause
 
 HEAD = "mirrored/job/job"
@@ -134,6 +137,26 @@ def test_running_nodes_rewrite_their_damaged_record_files(cluster, small_input):
         cluster.simulate_reboot(node_id)
     cluster.start_all()
     assert_downloads(cluster, "job", digest)
+
+
+def test_superseded_records_leave_room_for_deletions_on_a_full_disk(tmp_path):
+    state_count = 2000
+    (tmp_path / "parts").mkdir()
+    write_single_state_parts(tmp_path / "parts", range(0, state_count, 2), state_count)  # None are merged.
+    with MachineCluster(tmp_path, 1) as cluster:
+        directory = cluster.get_machine(0) / "data/records"
+        script = 'mkdir -p "$0" && mount -t tmpfs -o size=8m none "$0" && exec "$@"'
+        cluster.start_processes([0], ["unshare", "--map-root-user", "--mount", "sh", "-c", script, directory])
+        cluster.start_all()
+        disk = Path(f"/proc/{cluster.processes[0].pid}/root{directory}")
+        written_bytes = 0
+        while written_bytes < 3 << 20:  # More than the file has reserved.
+            with suppress(OSError), (disk / "filler").open("ab") as filler:
+                filler.write(bytes(8 << 20))
+            previous_size = (disk / "log").stat().st_size
+            cluster.run("upload", "job", tmp_path / "parts")
+            cluster.run("delete", "job")
+            written_bytes += max((disk / "log").stat().st_size - previous_size, 0)
 
 
 def test_damaged_record_file_is_reported_and_refilled(cluster, small_input):
