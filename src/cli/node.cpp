@@ -39,9 +39,9 @@ void drain_node(Node& node, const sigset_t& stop_signals) {
 
 /// Returns false after one of `stop_signals`, and true if the services must start again. `config` then has
 /// the present tokens.
-bool run_services(NodeConfig& config, const sigset_t& stop_signals) {
+bool run_services(NodeConfig& config, RebuildFailures& rebuild_failures, const sigset_t& stop_signals) {
   constexpr timespec kPollInterval{.tv_nsec = 100'000'000};
-  Node node(config);
+  Node node(config, rebuild_failures);
   release_read_only_pages();
   while (!node.needs_restart()) {
     const int signal_number = sigtimedwait(&stop_signals, nullptr, &kPollInterval);
@@ -67,7 +67,8 @@ void run_node(const std::string& config_file) {
   const PeriodicTask idle_purge("purging idle memory", std::chrono::seconds(30),
                                 [warm_bytes = config.warm_memory_bytes] { purge_idle_memory(warm_bytes); });
   const File lock = lock_node_directories(config);
-  while (run_services(config, stop_signals)) continue;
+  RebuildFailures rebuild_failures;
+  while (run_services(config, rebuild_failures, stop_signals)) continue;
 }
 
 }  // namespace

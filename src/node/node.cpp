@@ -9,11 +9,12 @@ namespace dfamin {
 
 using namespace std::chrono_literals;
 
-Node::Node(NodeConfig config)
+Node::Node(NodeConfig config, RebuildFailures& rebuild_failures)
     : config_(std::move(config)),
       transport_(make_transport_options(config_)),
       groups_(transport_),
       membership_(config_, transport_, [this] { return record_store_.get_activity().has_records; }),
+      rebuild_service_(config_, transport_, membership_, record_store_, rebuild_failures),
       placement_register_(membership_, write_barrier_),
       storage_(make_storage_options(config_), transport_, placement_register_),
       view_subscription_(membership_.subscribe_to_view([this](const ClusterView& view) {

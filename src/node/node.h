@@ -25,7 +25,8 @@ namespace dfamin {
 /// destruction. Each member uses only earlier ones.
 class Node {
  public:
-  explicit Node(NodeConfig config);
+  /// `rebuild_failures` must outlive the node.
+  Node(NodeConfig config, RebuildFailures& rebuild_failures);
   ~Node();
 
   /// See Membership::needs_restart.
@@ -53,7 +54,7 @@ class Node {
   PeriodicTask record_scrub_{"scrubbing the records", RecordFile::kScrubInterval,
                              [this] { record_file_.scrub_file(); }};
   Membership membership_;
-  RebuildService rebuild_service_{config_, transport_, membership_, record_store_};
+  RebuildService rebuild_service_;
   MemberService member_service_{transport_, membership_, record_store_};
   PeerConnector connector_{config_, transport_, membership_};
   WriteBarrier write_barrier_{config_, transport_, membership_};

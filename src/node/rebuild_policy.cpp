@@ -22,6 +22,13 @@ bool lacks_voters(const StallSurvey& survey) {
 
 }  // namespace
 
+bool yields_rebuild(NodeId node, const StallReport& report, NodeId other_node,
+                    const StallReport& other_report) {
+  const bool is_earlier =
+      std::pair(other_report.failure_score, other_node) < std::pair(report.failure_score, node);
+  return other_node != node && (other_report.is_rebuilding || (other_report.is_candidate && is_earlier));
+}
+
 Clock::duration choose_stall_timeout(const StallSurvey& survey, Clock::duration base_timeout) {
   const std::size_t address_count = survey.voters.addresses.size();
   const std::size_t quorum_size =

@@ -17,10 +17,16 @@ inline constexpr std::chrono::seconds kMinStallDuration{5};
 struct StallReport {
   /// Since its store last learned of a completed publication, or its services started.
   std::chrono::milliseconds stall_duration{};
-  bool is_candidate = false;  ///< It starts the rebuild once that is due, unless an earlier node does.
+  bool is_candidate = false;  ///< It starts the rebuild once that is due, unless it yields to another.
   bool is_rebuilding = false;
   std::int64_t generation_counter = 0;  ///< Of the rebuilt etcd that the node uses or waits for, or 0.
+  /// The rebuilds that have failed on it, plus one if its disk is nearly full.
+  std::uint32_t failure_score = 0;
 };
+
+/// Whether `node` should leave the rebuild to `other_node`.
+bool yields_rebuild(NodeId node, const StallReport& report, NodeId other_node,
+                    const StallReport& other_report);
 
 struct StallSurvey {
   MemberList members;

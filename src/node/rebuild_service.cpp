@@ -43,17 +43,18 @@ void set_highest_node_ids(const NodeConfig& config, RecordStore& store, StoreRep
 }  // namespace
 
 RebuildService::RebuildService(const NodeConfig& config, Transport& transport, Membership& membership,
-                               RecordStore& store)
+                               RecordStore& store, RebuildFailures& failures)
     : config_(config),
       transport_(transport),
       membership_(membership),
       store_(store),
       discarded_database_(config, membership, store),
-      trigger_(config, transport, membership, store),
+      trigger_(config, transport, membership, store, failures),
       rebuild_task_("rebuilding etcd", kCheckInterval, [this] {
         run_requested_rebuild();
         if (const std::optional<RebuildRequest> request = trigger_.find_due_rebuild())
           request_rebuild(*request);
+        if (!trigger_.may_end_working_etcd()) return;
         request_isolation_if_needed();
         request_rescue_if_needed();
       }) {
@@ -179,12 +180,13 @@ void RebuildService::run_requested_rebuild() {
   if (!request) return;
   std::optional<RebuildError> failure;
   trigger_.record_rebuild_start();
+  has_requested_promises_ = false;
   try {
     run_rebuild(*request);
   } catch (const std::exception& error) {
     spdlog::error("event=rebuild_failed: {}", error.what());
     failure = {error.what(), dynamic_cast<const RebuildRefusedError*>(&error) == nullptr};
-    trigger_.record_rebuild_failure(failure->is_local);
+    failure->is_local ? trigger_.record_local_failure(has_requested_promises_) : trigger_.yield_candidacy();
   }
   if (is_fulfilled(*request) || failure) clear_rebuild_request(config_);
   lock.lock();
@@ -196,46 +198,26 @@ bool RebuildService::is_fulfilled(const RebuildRequest& request) const {
   return membership_.get_history().generation > request.generation;
 }
 
+/// Also returns if another rebuild has fulfilled `request`, or the node stops.
 void RebuildService::run_rebuild(const RebuildRequest& request) {
   spdlog::info("event=rebuild_started");
-  std::set<NodeId> nodes;
-  std::optional<RebuiltRecords> records = collect_records(request, nodes);
-  if (!records) return;
-  discarded_database_.rescue_jobs(*records);
-  // Every node of a fork has lost its latest records, or has not stored any before this upgrade.
-  if (records->may_have_lost_records ||
-      !store_.read_content([](const StoreContent& content) { return content.state.is_admitted(); }) ||
-      awaits_upgrade_rebuild(*membership_.get_mirror()))
-    mark_inherited_jobs(records->jobs);
-  const MemberList& members = records->members;
-  membership_.replace_etcd(
-      {members.generation, members.changes}, {nodes.begin(), nodes.end()},
-      [&](EtcdClient& etcd) { import_records(etcd, *records, config_.program_version); });
-  spdlog::info("event=rebuild_finished generation={} record_count={} accepted_data_loss={}",
-               members.generation.counter, records->jobs.size(), records->may_have_lost_records);
-}
-
-/// Returns nothing if another rebuild has fulfilled `request`, or the node stops. `nodes` receives those it
-/// asked.
-std::optional<RebuiltRecords> RebuildService::collect_records(const RebuildRequest& request,
-                                                              std::set<NodeId>& nodes) {
   const auto deadline = Clock::now() + request.wait_time;
   absl::BitGen random;
   for (int interruption_count = 0; !is_fulfilled(request) && !stop_source_.stop_requested();) {
     const bool is_last_attempt = Clock::now() >= deadline;
     try {
-      nodes = find_nodes(request);
       return run_attempt(
-          request, nodes,
+          request,
           {.min_counter =
                std::max(request.generation, membership_.get_latest_voters().history.generation).counter,
            .nonce = absl::Uniform<std::uint64_t>(random, 1, std::numeric_limits<std::uint64_t>::max()),
            .max_rollback_count = request.no_disk_rollback ? 0 : std::numeric_limits<std::size_t>::max(),
-           .accepts_data_loss = request.accepts_data_loss && is_last_attempt,
+           .accepts_data_loss = request.accepts_data_loss,
+           .awaits_silent_nodes = !is_last_attempt,
            .is_automatic = request.is_automatic});
     } catch (const RebuildRefusedError&) {
       if (is_last_attempt) throw;
-    } catch (const UnavailableError& error) {
+    } catch (const RebuildInterruptedError& error) {
       if (stop_source_.stop_requested()) break;
       if (++interruption_count == kMaxInterruptionCount) throw;
       spdlog::warn("the rebuild starts again: {}", error.what());
@@ -245,7 +227,6 @@ std::optional<RebuiltRecords> RebuildService::collect_records(const RebuildReque
                                                               random, 0, kMaxRetryPauseMilliseconds)),
                 stop_source_.get_token());
   }
-  return std::nullopt;
 }
 
 /// The operator's directory, and this node's store, may lack later nodes.
@@ -267,22 +248,40 @@ std::set<NodeId> RebuildService::find_nodes(const RebuildRequest& request) {
   return nodes;
 }
 
-RebuiltRecords RebuildService::run_attempt(const RebuildRequest& request, const std::set<NodeId>& nodes,
-                                           RebuildOptions options) {
+void RebuildService::run_attempt(const RebuildRequest& request, const RebuildOptions& options) {
+  const std::set<NodeId> nodes = find_nodes(request);
   Rebuild rebuild(nodes, options);
-  while (!rebuild.get_result()) {
-    if (stop_source_.stop_requested()) throw UnavailableError("the node is shutting down");
-    std::map<NodeId, std::future<Bytes>> calls;
-    for (const auto& [node, query] : rebuild.get_queries()) {
-      if (request.silent_nodes.contains(node)) continue;
-      const bool is_page = query.kind == StoreQuery::kClusterRecords || query.kind == StoreQuery::kJobs;
-      calls[node] =
-          transport_.call_method(node, is_page ? Lane::kBulk : Lane::kControl, kStoreQueryMethod,
-                                 encode_message(query), is_page ? kPageCallTimeout : kReportCallTimeout);
-    }
-    rebuild.finish_step(collect_replies<StoreReport>(calls));
+  run_step(request, rebuild);  // The survey changes nothing, and may refuse the rebuild.
+  RebuiltRecords records;
+  membership_.replace_etcd({nodes.begin(), nodes.end()}, [&] {
+    if (is_fulfilled(request)) throw RebuildInterruptedError("another rebuild has ended");
+    has_requested_promises_ = true;
+    while (!rebuild.get_result()) run_step(request, rebuild);
+    records = *rebuild.get_result();
+    discarded_database_.rescue_jobs(records);
+    // Every node of a fork has lost its latest records, or has not stored any before this upgrade.
+    if (records.may_have_lost_records ||
+        !store_.read_content([](const StoreContent& content) { return content.state.is_admitted(); }) ||
+        awaits_upgrade_rebuild(*membership_.get_mirror()))
+      mark_inherited_jobs(records.jobs);
+    return EtcdImport{{records.members.generation, records.members.changes},
+                      [&](EtcdClient& etcd) { import_records(etcd, records, config_.program_version); }};
+  });
+  spdlog::info("event=rebuild_finished generation={} record_count={} accepted_data_loss={}",
+               records.members.generation.counter, records.jobs.size(), records.may_have_lost_records);
+}
+
+void RebuildService::run_step(const RebuildRequest& request, Rebuild& rebuild) {
+  if (stop_source_.stop_requested()) throw RebuildInterruptedError("the node is shutting down");
+  std::map<NodeId, std::future<Bytes>> calls;
+  for (const auto& [node, query] : rebuild.get_queries()) {
+    if (request.silent_nodes.contains(node)) continue;
+    const bool is_page = query.kind == StoreQuery::kClusterRecords || query.kind == StoreQuery::kJobs;
+    calls[node] =
+        transport_.call_method(node, is_page ? Lane::kBulk : Lane::kControl, kStoreQueryMethod,
+                               encode_message(query), is_page ? kPageCallTimeout : kReportCallTimeout);
   }
-  return *rebuild.get_result();
+  rebuild.finish_step(collect_replies<StoreReport>(calls));
 }
 
 }  // namespace dfamin

@@ -16,7 +16,8 @@ namespace dfamin {
 /// Membership::needs_restart on all nodes.
 class RebuildService {
  public:
-  RebuildService(const NodeConfig& config, Transport& transport, Membership& membership, RecordStore& store);
+  RebuildService(const NodeConfig& config, Transport& transport, Membership& membership, RecordStore& store,
+                 RebuildFailures& failures);
   ~RebuildService();
 
   /// Starts the rebuild unless one runs or has fulfilled `request`. Returns the error with which `request`
@@ -35,10 +36,9 @@ class RebuildService {
   void run_requested_rebuild();
   bool is_fulfilled(const RebuildRequest& request) const;
   void run_rebuild(const RebuildRequest& request);
-  std::optional<RebuiltRecords> collect_records(const RebuildRequest& request, std::set<NodeId>& nodes);
   std::set<NodeId> find_nodes(const RebuildRequest& request);
-  RebuiltRecords run_attempt(const RebuildRequest& request, const std::set<NodeId>& nodes,
-                             RebuildOptions options);
+  void run_attempt(const RebuildRequest& request, const RebuildOptions& options);
+  void run_step(const RebuildRequest& request, Rebuild& rebuild);
 
   const NodeConfig& config_;
   Transport& transport_;
@@ -46,6 +46,7 @@ class RebuildService {
   RecordStore& store_;
   DiscardedDatabase discarded_database_;   // Only `rebuild_task_` uses it.
   Clock::time_point next_isolation_time_;  // Likewise.
+  bool has_requested_promises_ = false;    // Likewise. For the present request.
   RebuildTrigger trigger_;
   std::stop_source stop_source_;
   std::mutex mutex_;  // Guards the next two members.

@@ -28,6 +28,10 @@ constexpr auto kCandidacyDuration = 8s;
 constexpr auto kMaxRebuildDuration = 60s;
 constexpr auto kRetryInterval = 5s;
 constexpr auto kLocalFailureInterval = 60s;
+/// A failure after the promises stalls the cluster until another node has rebuilt etcd.
+constexpr auto kLateFailureInterval = 10min;
+/// A new etcd preallocates two log files of 64 MB.
+constexpr std::uintmax_t kMinImportSpaceBytes = std::uintmax_t{160} << 20;
 
 /// A recovery of an earlier release has a counter too, but the nodes do not follow it.
 std::int64_t get_rebuild_counter(const Generation& generation) {
@@ -37,11 +41,12 @@ std::int64_t get_rebuild_counter(const Generation& generation) {
 }  // namespace
 
 RebuildTrigger::RebuildTrigger(const NodeConfig& config, Transport& transport, Membership& membership,
-                               RecordStore& store)
+                               RecordStore& store, RebuildFailures& failures)
     : config_(config),
       transport_(transport),
       membership_(membership),
       store_(store),
+      failures_(failures),
       task_("measuring the stall", kMeasurementInterval, [this] { measure_stall(); }) {
   serve_calls(transport, kStallReportMethod, [this] { return make_report(); });
 }
@@ -75,15 +80,23 @@ void RebuildTrigger::measure_stall() {
 StallReport RebuildTrigger::make_report() const {
   return {std::chrono::duration_cast<std::chrono::milliseconds>(stall_duration_.load()),
           Clock::now() < candidacy_expiry_time_.load(), Clock::now() < rebuild_expiry_time_.load(),
-          get_rebuild_counter(membership_.get_history().generation)};
+          get_rebuild_counter(membership_.get_history().generation),
+          failures_.count + (lacks_disk_space_ ? 1 : 0)};
 }
 
 void RebuildTrigger::record_rebuild_start() { rebuild_expiry_time_ = Clock::now() + kMaxRebuildDuration; }
 
-void RebuildTrigger::record_rebuild_failure(bool is_local) {
+void RebuildTrigger::yield_candidacy() {
   rebuild_expiry_time_ = Clock::time_point{};
   candidacy_expiry_time_ = Clock::time_point{};
-  next_survey_time_ = Clock::now() + (is_local ? kLocalFailureInterval : kRetryInterval);
+  next_survey_time_ = Clock::now() + kRetryInterval;
+}
+
+void RebuildTrigger::record_local_failure(bool has_ended_etcd) {
+  ++failures_.count;
+  yield_candidacy();
+  next_survey_time_ = Clock::now() + kLocalFailureInterval;
+  failures_.retry_time = has_ended_etcd ? Clock::now() + kLateFailureInterval : next_survey_time_;
 }
 
 std::optional<RebuildRequest> RebuildTrigger::find_due_rebuild() {
@@ -101,7 +114,7 @@ std::optional<RebuildRequest> RebuildTrigger::find_due_rebuild() {
   const std::optional<std::string> reason = find_reason(*survey);
   if (!reason) {
     // Another member may reach more of them.
-    if (!is_majority_stalled(*survey, kMinStallDuration / 2)) record_rebuild_failure(/*is_local=*/false);
+    if (!is_majority_stalled(*survey, kMinStallDuration / 2)) yield_candidacy();
     return std::nullopt;
   }
   if (membership_.get_history().generation != generation) return std::nullopt;
@@ -124,6 +137,8 @@ std::optional<StallSurvey> RebuildTrigger::begin_survey() {
   if (duration < kMinStallDuration || Clock::now() < next_survey_time_ || membership_.is_drained() ||
       membership_.needs_restart())
     return std::nullopt;
+  std::error_code error;
+  lacks_disk_space_ = std::filesystem::space(config_.data_directory, error).available < kMinImportSpaceBytes;
   return store_.read_content([&](const StoreContent& content) -> std::optional<StallSurvey> {
     const MemberList& list = content.records.get_members();
     const std::map<std::string, std::string>& entries = content.records.get_cluster_record().entries;
@@ -149,12 +164,12 @@ std::map<NodeId, StallReport> RebuildTrigger::fetch_reports(const std::vector<No
 /// Sets the reports of `survey` if it returns true.
 bool RebuildTrigger::is_first_candidate(StallSurvey& survey) {
   const NodeId own_id = config_.address.id;
+  const StallReport own_report = make_report();
   const auto goes_first = [&](const auto& entry) {
     // Its rebuild has just ended, and this node is about to hear of it.
     if (entry.second.generation_counter > generation_counter_ && fork_duration_.load() == Clock::duration{})
       return true;
-    return entry.first != own_id &&
-           (entry.second.is_rebuilding || (entry.first < own_id && entry.second.is_candidate));
+    return yields_rebuild(own_id, own_report, entry.first, entry.second);
   };
   std::set<NodeId> member_set = survey.members.members;
   member_set.insert(survey.members.previous_members.begin(), survey.members.previous_members.end());
@@ -177,9 +192,11 @@ std::optional<std::string> RebuildTrigger::find_reason(const StallSurvey& survey
         "event=rebuild_postponed: the cluster may have grown since its backup; run `dfamin cluster "
         "bootstrap`");
   }
-  if (fork_duration_.load() >= kMinStallDuration) return "a fork of this cluster has rebuilt etcd";
   const Clock::duration base_timeout = get_replacement_delay(config_);
-  if (refusal_duration_.load() >= base_timeout) return "this node's store refuses the records of etcd";
+  if (may_end_working_etcd()) {
+    if (fork_duration_.load() >= kMinStallDuration) return "a fork of this cluster has rebuilt etcd";
+    if (refusal_duration_.load() >= base_timeout) return "this node's store refuses the records of etcd";
+  }
   const Clock::duration timeout = choose_stall_timeout(survey, base_timeout);
   if (!is_majority_stalled(survey, timeout)) return std::nullopt;
   return fmt::format("most members have had no publication for {} s",

@@ -8,19 +8,31 @@
 
 namespace dfamin {
 
+/// The rebuilds that have failed for a cause on this node. It outlasts the restarts of the node's services,
+/// which the rebuild of another node causes.
+struct RebuildFailures {
+  std::atomic<std::uint32_t> count = 0;
+  /// Until then, the node starts no rebuild by itself while etcd works for a majority.
+  std::atomic<Clock::time_point> retry_time{};
+};
+
 /// Measures how long this node has had no publication, and finds out whether it should rebuild etcd. Of the
 /// stalled members, only the first one asks all others. Calls must not overlap.
 class RebuildTrigger {
  public:
-  RebuildTrigger(const NodeConfig& config, Transport& transport, Membership& membership, RecordStore& store);
+  RebuildTrigger(const NodeConfig& config, Transport& transport, Membership& membership, RecordStore& store,
+                 RebuildFailures& failures);
   ~RebuildTrigger();
 
   /// Blocks for seconds while the node is stalled.
   std::optional<RebuildRequest> find_due_rebuild();
 
   void record_rebuild_start();
-  /// Lets the next member try. With `is_local`, the cause is on this node.
-  void record_rebuild_failure(bool is_local);
+  /// Lets the next member try.
+  void yield_candidacy();
+  /// Likewise, for a cause on this node.
+  void record_local_failure(bool has_ended_etcd);
+  bool may_end_working_etcd() const { return Clock::now() >= failures_.retry_time.load(); }
 
  private:
   void measure_stall();
@@ -35,6 +47,8 @@ class RebuildTrigger {
   Transport& transport_;
   Membership& membership_;
   RecordStore& store_;
+  RebuildFailures& failures_;
+  std::atomic<bool> lacks_disk_space_ = false;
   std::atomic<Clock::time_point> rebuild_expiry_time_{};
   std::atomic<Clock::time_point> candidacy_expiry_time_{};
   Clock::time_point next_survey_time_;

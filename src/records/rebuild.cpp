@@ -91,8 +91,10 @@ std::optional<std::string> find_list_risk(const std::set<NodeId>& members, const
                                           const RebuildOptions& options) {
   const DoubtfulNodes doubtful(members, reports, count_possible_rollbacks(members.size(), options));
   const std::size_t majority = members.size() / 2 + 1;
-  // Restored nodes do not count here, because the restore of a whole cluster must resume.
-  if (doubtful.empty_nodes.size() >= majority) {
+  // The restore of a whole cluster must resume, also if a minority has no backup.
+  const bool is_restore =
+      doubtful.replaced_nodes.size() == members.size() && doubtful.empty_nodes.size() < majority;
+  if (!doubtful.empty_nodes.empty() && doubtful.replaced_nodes.size() >= majority && !is_restore) {
     return fmt::format(
         "the nodes [{}] have no records, and the others may lack the latest jobs: mount their disks, run "
         "`dfamin cluster resume` if the voters have their etcd data, or run `dfamin cluster recover "
@@ -219,7 +221,7 @@ void Rebuild::finish_promises(Reports reports) {
   for (const auto& [node, report] : reports) {
     // It must not count as silent: the other rebuild may have had a majority with stores that forgot it.
     if (report.state.promise != generation_)
-      throw UnavailableError(fmt::format("node {} has made a promise to another rebuild", node));
+      throw RebuildInterruptedError(fmt::format("node {} has made a promise to another rebuild", node));
     if (digests.insert(report.digest).second) sources.emplace(node, report);
   }
   members_ = choose_member_list(reports);
@@ -267,7 +269,7 @@ void Rebuild::finish_confirmation(Reports reports) {
   });
   for (const auto& [node, report] : reports) {
     if (report.state.promise != generation_)
-      throw UnavailableError(fmt::format("node {} has made a promise to a later rebuild", node));
+      throw RebuildInterruptedError(fmt::format("node {} has made a promise to a later rebuild", node));
   }
   RebuiltRecords result{.members = members_,
                         .placement = records_.get_placement(),
@@ -275,7 +277,7 @@ void Rebuild::finish_confirmation(Reports reports) {
                         .may_have_lost_records = check_loss_risk(reports)};
   result.members.generation = generation_;
   if (const std::set<NodeId> nodes = list_nodes(reports); !members_.has_majority(nodes)) {
-    if (nodes.empty()) throw UnavailableError("no node has confirmed its promise");
+    if (nodes.empty()) throw RebuildInterruptedError("no node has confirmed its promise");
     result.dropped_members = members_.members;
     result.dropped_members.insert(members_.previous_members.begin(), members_.previous_members.end());
     std::erase_if(result.dropped_members, [&](NodeId node) { return nodes.contains(node); });
@@ -313,7 +315,7 @@ bool Rebuild::check_loss_risk(const Reports& reports) const {
 void Rebuild::require_unchanged_stores(const Reports& reports) const {
   for (const auto& [node, query] : queries_) {
     if (!reports.contains(node) || reports.at(node).digest != promises_.at(node).digest)
-      throw UnavailableError(
+      throw RebuildInterruptedError(
           fmt::format("node {} has not sent the records that it had at its promise", node));
   }
 }

@@ -20,6 +20,12 @@ class RebuildRefusedError : public UnavailableError {
   using UnavailableError::UnavailableError;
 };
 
+/// A fault or another rebuild has interfered, so a further attempt may succeed.
+class RebuildInterruptedError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
+
 struct RebuildOptions {
   std::int64_t min_counter = 0;  ///< The new generation has a higher one.
   std::uint64_t nonce = 0;       ///< Random, and not 0.
@@ -59,7 +65,7 @@ class Rebuild {
   /// Empty once there is a result.
   const std::map<NodeId, StoreQuery>& get_queries() const { return queries_; }
   /// `reports` are the replies to get_queries, without those of silent nodes. An exception ends the attempt:
-  /// RebuildRefusedError, or UnavailableError if a fault or another rebuild has interfered.
+  /// RebuildRefusedError or RebuildInterruptedError.
   void finish_step(std::map<NodeId, StoreReport> reports);
   const std::optional<RebuiltRecords>& get_result() const { return result_; }
 

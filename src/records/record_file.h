@@ -20,11 +20,13 @@ class RecordFile : public RecordLog {
   static constexpr std::chrono::seconds kScrubInterval{30};
 
   /// Creates `directory` at the first write.
-  explicit RecordFile(const std::filesystem::path& directory) : path_(directory / "log"), reserve_path_(directory / "reserve") {}
+  explicit RecordFile(const std::filesystem::path& directory)
+      : path_(directory / "log"), reserve_path_(directory / "reserve") {}
 
   /// Logs damage, and keeps the frames that precede it. Throws UnsupportedVersionError.
   StoreContent load_content() override;
-  /// Throws std::system_error. A full disk still has room for any changes, until the records have grown by 1 MiB.
+  /// Throws std::system_error. A full disk still has room for any changes, until the records have grown by 1
+  /// MiB.
   void save_content(const StoreContent& content, const RecordChanges& changes) override;
   void rewrite_content(const StoreContent& content) override;
   /// Reads the file only if another process has changed it, or scrub_file has failed.
@@ -41,7 +43,7 @@ class RecordFile : public RecordLog {
 
   const std::filesystem::path path_;
   const std::filesystem::path reserve_path_;  ///< An empty file, whose blocks a rewrite takes.
-  std::optional<File> file_;  ///< Empty if the next write must create it.
+  std::optional<File> file_;                  ///< Empty if the next write must create it.
   bool is_damaged_ = false;
   FileStamp stamp_;  ///< After the last write or verification.
   std::atomic<bool> has_scrub_failed_ = false;

@@ -128,8 +128,10 @@ TEST_F(EtcdClientTest, WriteOfAnEarlierGenerationMissesTheRebuiltEtcd) {
   stale_client.get_key("key");
   for (const std::int64_t counter : {1, 2}) {
     Revision revision = 0;
-    get_node(0).replace_etcd({{counter, static_cast<std::uint64_t>(counter)}}, {},
-                             [&](EtcdClient& etcd) { revision = etcd.put_key("key", "imported"); });
+    get_node(0).replace_etcd({}, [&] {
+      return EtcdImport{{{counter, static_cast<std::uint64_t>(counter)}},
+                        [&](EtcdClient& etcd) { revision = etcd.put_key("key", "imported"); }};
+    });
     EXPECT_EQ(get_generation_counter(revision), counter);
     EXPECT_TRUE(get_node(0).needs_restart());
     stop_node(0);

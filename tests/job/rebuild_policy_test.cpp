@@ -55,6 +55,17 @@ TEST(RebuildPolicyTest, NeedsAStalledMajorityOfBothMemberLists) {
   EXPECT_FALSE(is_majority_stalled(survey, 20s));
 }
 
+TEST(RebuildPolicyTest, CandidateWithTheFewestFailuresGoesFirst) {
+  const StallReport candidate{.is_candidate = true};
+  const StallReport failed_candidate{.is_candidate = true, .failure_score = 1};
+  EXPECT_TRUE(yields_rebuild(5, candidate, 0, candidate));
+  EXPECT_FALSE(yields_rebuild(0, candidate, 5, candidate));
+  EXPECT_FALSE(yields_rebuild(5, candidate, 0, failed_candidate));
+  EXPECT_TRUE(yields_rebuild(0, failed_candidate, 5, candidate));
+  EXPECT_FALSE(yields_rebuild(0, failed_candidate, 5, {}));
+  EXPECT_TRUE(yields_rebuild(0, candidate, 5, {.is_rebuilding = true, .failure_score = 1}));
+}
+
 TEST(RebuildPolicyTest, FirstMemberOfAnyMajorityAsksWithinTheTimeout) {
   for (const std::size_t member_count : {1, 31, 400, 1000})
     EXPECT_LE(get_survey_delay(member_count / 2, member_count), 20s);

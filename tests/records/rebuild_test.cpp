@@ -15,7 +15,7 @@ RebuildOptions make_options(std::uint64_t nonce = 1, bool accepts_data_loss = fa
   return {.nonce = nonce, .max_rollback_count = 1, .accepts_data_loss = accepts_data_loss};
 }
 
-/// A letter for each member: intact, rebooted (b), replaced (r) or silent (-).
+/// A letter for each member: intact, rebooted (b), replaced (r), emptied (e) or silent (-).
 bool is_safe(std::string_view disks, std::set<NodeId> previous_members = {},
              const RebuildOptions& options = make_options()) {
   MemberList members{.previous_members = std::move(previous_members)};
@@ -23,7 +23,7 @@ bool is_safe(std::string_view disks, std::set<NodeId> previous_members = {},
   for (NodeId node = 0; node < disks.size(); ++node) {
     members.members.insert(node);
     if (disks[node] == '-') continue;
-    reports[node] = {.state = {.is_complete = true,
+    reports[node] = {.state = {.is_complete = disks[node] != 'e',
                                .disk = disks[node] == 'i'   ? DiskState::kIntact
                                        : disks[node] == 'b' ? DiskState::kRebooted
                                                             : DiskState::kReplaced}};
@@ -32,9 +32,11 @@ bool is_safe(std::string_view disks, std::set<NodeId> previous_members = {},
 }
 
 TEST(LossRiskTest, NeedsAllMembersOrAnIntactOneOfEveryMajority) {
-  for (const char* disks : {"r", "rrr", "ii-", "iii-", "iir-", "iii--", "bbbb-", "iiir-"})
+  for (const char* disks :
+       {"r", "rrr", "ii-", "iii-", "iir-", "iii--", "bbbb-", "iiir-", "eii", "err", "eeii", "eebbb"})
     EXPECT_TRUE(is_safe(disks)) << disks;
-  for (const char* disks : {"i-", "i--", "ir-", "ib-", "ii--", "irr-", "iib--", "iibr-"})
+  for (const char* disks :
+       {"i-", "i--", "ir-", "ib-", "ii--", "irr-", "iib--", "iibr-", "eei", "eer", "eri", "erb"})
     EXPECT_FALSE(is_safe(disks)) << disks;
   EXPECT_FALSE(is_safe("iii--", {2, 3, 4}));
 }

@@ -6,8 +6,8 @@ Found by a tester, which is a model. The record files of two of three nodes were
 **Cause.** The file was checked only at the start. And if no member was silent, a rebuild accepted any number of members without records.
 
 **Fix.** Before each reply, the store compares the file's inode, size and change time with those of its last write, and a scrub reads it from the device each 30 s.
-A damaged file is written again from memory. A rebuild needs `--accept-data-loss` if a majority has no records. Members that were restored from a backup do not count
-for that, because the restore of a whole cluster must resume by itself.
+A damaged file is written again from memory. A rebuild needs `--accept-data-loss` if members without records are a majority, alone or with restored ones. Restored ones alone do not count,
+because the restore of a cluster must resume by itself. A second tester had the same loss with two disks that were not yet mounted.
 
 **Cost.** Two `stat` calls for each publication, and one read of the file each 30 s. `cluster recover` needs the option where it did not before.
 

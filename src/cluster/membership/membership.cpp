@@ -234,14 +234,18 @@ std::uint64_t Membership::get_required_id_count() const { return impl_->discover
 
 bool Membership::needs_restart() const { return impl_->discovery_.needs_restart(); }
 
-void Membership::replace_etcd(const EtcdHistory& history, const std::vector<NodeId>& peers,
-                              const std::function<void(EtcdClient&)>& import_records) {
+void Membership::replace_etcd(const std::vector<NodeId>& peers, const ImportSource& prepare_import) {
   const NodeAddress& address = impl_->config_.address;
-  VoterList voters{.addresses = {address}, .current_count = 1, .history = history};
-  impl_->supervisor_.replace_database(history.generation, [&](EtcdClient& etcd) {
-    import_records(etcd);
-    voters.revision =
-        etcd.put_key(kVotersKey, nlohmann::json(VoterRecord{{address.id}, {address.id}}).dump());
+  VoterList voters{.addresses = {address}, .current_count = 1};
+  impl_->supervisor_.replace_database([&] {
+    const EtcdImport content = prepare_import();
+    voters.history = content.history;
+    const auto write_records_and_voters = [&, content](EtcdClient& etcd) {
+      content.write_records(etcd);
+      voters.revision =
+          etcd.put_key(kVotersKey, nlohmann::json(VoterRecord{{address.id}, {address.id}}).dump());
+    };
+    return EtcdImport{content.history, write_records_and_voters};
   });
   impl_->discovery_.switch_history(std::move(voters));
   impl_->discovery_.exchange_voters(peers);

@@ -10,6 +10,7 @@
 #include "cluster/membership/cluster_view.h"
 #include "config/formation_record.h"
 #include "etcd/client/mirror_snapshot.h"
+#include "etcd/supervisor/etcd_import.h"
 
 namespace dfamin {
 
@@ -58,10 +59,9 @@ class Membership {
   /// memory may depend on them, so it must construct its services again.
   bool needs_restart() const;
 
-  /// Makes this node the only voter of a new etcd with `history`, which `import_records` fills, and tells
+  /// Makes this node the only voter of a new etcd with the content of `prepare_import`, and tells
   /// `peers`. The member starts with the restart of the node's services.
-  void replace_etcd(const EtcdHistory& history, const std::vector<NodeId>& peers,
-                    const std::function<void(EtcdClient&)>& import_records);
+  void replace_etcd(const std::vector<NodeId>& peers, const ImportSource& prepare_import);
 
   /// Throws UnavailableError if the view lacks the `cluster add` of `node_id`. Does not block.
   void require_added_node(NodeId node_id);

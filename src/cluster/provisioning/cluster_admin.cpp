@@ -105,6 +105,11 @@ NodeId ClusterAdmin::attempt_addition(const HostEntry& host, const NodeSettings&
     const bool is_repeated =
         host.api_port ? node.address.api_port == host.api_port : !view.nodes.contains(node_id);
     if (node.address.host == host.host && node.zone == host.zone && is_repeated) {
+      if (view.removed_nodes.contains(node_id)) {
+        throw InvalidInputError(fmt::format(
+            "node {0} has this address, and is being removed; first repeat `dfamin cluster remove {0}`",
+            node_id));
+      }
       // The earlier command may have been interrupted.
       directory_.write_client_config(view.has_node_id(node_id) ? node_id : 0);
       update_seeds(view);

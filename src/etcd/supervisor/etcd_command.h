@@ -6,6 +6,9 @@
 
 namespace dfamin {
 
+/// Of the random value that determines the IDs of a new etcd.
+inline constexpr std::size_t kClusterTokenBytes = 16;
+
 struct EtcdProgram {
   std::filesystem::path path;
   unsigned minor_version = 0;  ///< The major version is 3.

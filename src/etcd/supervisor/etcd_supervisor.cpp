@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 constexpr auto kStartPollInterval = 50ms;
 constexpr auto kCheckInterval = 500ms;
 constexpr auto kLocalTimeout = 1s;
-constexpr std::size_t kBootstrapTokenBytes = 16;
 constexpr auto kVoteTimeout = 10s;
 /// Two rounds of voter discovery, in which the nodes of a later membership contact this one.
 constexpr auto kDiscoveryDuration = 5s;
@@ -66,10 +65,9 @@ EtcdSupervisor::~EtcdSupervisor() {
   }
 }
 
-void EtcdSupervisor::replace_database(Generation generation,
-                                      const std::function<void(EtcdClient&)>& import_records) {
+void EtcdSupervisor::replace_database(const ImportSource& prepare_import) {
   const std::lock_guard lock(mutex_);
-  member_.replace_database(generation, import_records);
+  member_.replace_database(prepare_import);
   status_ = {};
   next_check_time_ = Clock::time_point::max();
 }
@@ -168,7 +166,7 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
       return join_cluster();
     case MemberAction::kBootstrap:
       if (!token.empty()) return member_.start_as_bootstrap_member(token, {});
-      return member_.start_as_bootstrap_member(generate_token(kBootstrapTokenBytes), observation.peers);
+      return member_.start_as_bootstrap_member(generate_token(kClusterTokenBytes), observation.peers);
   }
 }
 

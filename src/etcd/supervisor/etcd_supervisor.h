@@ -36,7 +36,7 @@ class EtcdSupervisor {
   void kill_member() { member_.kill_process(); }
 
   /// See LocalMember::replace_database. Afterwards this supervisor starts no member. Thread-safe.
-  void replace_database(Generation generation, const std::function<void(EtcdClient&)>& import_records);
+  void replace_database(const ImportSource& prepare_import);
 
  private:
   void supervise_member();

@@ -20,6 +20,7 @@ constexpr MethodId kGetVoterReportMethod = 201;
 constexpr MethodId kRequestBootstrapMethod = 203;
 constexpr unsigned kMaxEtcdThreadCount = 4;
 constexpr std::chrono::seconds kImportCallTimeout{20};
+constexpr std::chrono::milliseconds kImportProbeTimeout{500};
 
 struct MembersFile {
   std::vector<KnownMember> members;
@@ -153,8 +154,7 @@ void LocalMember::restart_process() {
   start_process({"--initial-cluster-state=existing"});
 }
 
-void LocalMember::replace_database(Generation generation,
-                                   const std::function<void(EtcdClient&)>& import_records) {
+void LocalMember::replace_database(const ImportSource& prepare_import) {
   namespace fs = std::filesystem;
   kill_process();  // A leader would first try to hand over.
   stop_process();
@@ -164,17 +164,19 @@ void LocalMember::replace_database(Generation generation,
     fs::remove_all(files_.import_directory, error);
   };
   create_private_directory(files_.import_directory);
-  start_process({format_initial_cluster({{.peer_url = config_.address.get_etcd_peer_url()}}),
-                 "--initial-cluster-state=new", fmt::format("--initial-cluster-token={}", generation.nonce)},
-                /*is_import=*/true);
+  start_process(
+      {format_initial_cluster({{.peer_url = config_.address.get_etcd_peer_url()}}),
+       "--initial-cluster-state=new", "--initial-cluster-token=" + generate_token(kClusterTokenBytes)},
+      /*is_import=*/true);
   const EtcdClientOptions options{.endpoints = {get_import_address(config_.address).get_etcd_client_url()},
                                   .credentials = config_.credentials,
                                   .timeout = kImportCallTimeout};
-  EtcdClient first_client(options);
-  confirm_quorum(first_client);
-  first_client.commit_transaction({.on_success = make_generation_writes(generation)});
+  await_import_member(options);
+  const EtcdImport content = prepare_import();
+  const Generation generation = content.history.generation;
+  EtcdClient(options).commit_transaction({.on_success = make_generation_writes(generation)});
   EtcdClient etcd(options);
-  import_records(etcd);
+  content.write_records(etcd);
   const std::uint64_t member_id = fetch_member_status(etcd).member_id;
   stop_process();
 
@@ -188,6 +190,20 @@ void LocalMember::replace_database(Generation generation,
   update_report([&](VoterReport& report) { report.members = members; });
   record_leader(false);
   mark_intact();
+}
+
+void LocalMember::await_import_member(EtcdClientOptions options) {
+  const auto deadline = Clock::now() + std::exchange(options.timeout, kImportProbeTimeout);
+  for (;; options.timeout += kImportProbeTimeout) {
+    try {
+      EtcdClient etcd(options);
+      return confirm_quorum(etcd);
+    } catch (const UnavailableError&) {
+      if (const std::lock_guard lock(process_mutex_); process_->has_exited())
+        throw UnavailableError("the new etcd member has exited, as it does on a full disk");
+      if (Clock::now() >= deadline) throw;
+    }
+  }
 }
 
 void LocalMember::kill_process() {

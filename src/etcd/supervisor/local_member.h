@@ -7,6 +7,7 @@
 #include "base/process.h"
 #include "config/node_files.h"
 #include "etcd/supervisor/etcd_command.h"
+#include "etcd/supervisor/etcd_import.h"
 #include "etcd/supervisor/voter_report.h"
 
 namespace dfamin {
@@ -32,9 +33,9 @@ class LocalMember {
   void start_as_learner(const std::vector<EtcdMember>& members, Generation generation);
   /// Starts from the existing directory.
   void restart_process();
-  /// Stops the process, and replaces the directory by that of a new etcd with this one member, to which
-  /// `import_records` has written. Keeps the directory if that throws.
-  void replace_database(Generation generation, const std::function<void(EtcdClient&)>& import_records);
+  /// Stops the process, and replaces the directory by that of a new etcd with this one member, and the
+  /// content of `prepare_import`. Keeps the directory if that throws, or the new member does not start.
+  void replace_database(const ImportSource& prepare_import);
   void stop_process();
   /// May overlap other calls, and does not block. No effect while the process is being started or stopped.
   void kill_process();
@@ -56,6 +57,7 @@ class LocalMember {
  private:
   DiskState inspect_disk() const;
   void create_directory(Generation generation);
+  void await_import_member(EtcdClientOptions options);
   void start_process(std::vector<std::string> extra_arguments, bool is_import = false);
   void update_report(const std::function<void(VoterReport&)>& change);
 

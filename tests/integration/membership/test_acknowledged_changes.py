@@ -87,6 +87,8 @@ def test_removal_outlasts_a_rebuild(tmp_path):
         with cluster.start_process("cluster", "remove", 1, "--directory", cluster.directory,
                                    stderr=subprocess.DEVNULL) as removal:
             wait_until(lambda: get_node_states(cluster).get(1) == "removed")
+            error = cluster.run_operator("add", f"{cluster.get_host(1)}:7400", exit_code=2).stderr
+            assert "node 1 has this address, and is being removed" in error
             cluster.run_operator("recover")
             cluster.start_processes([2])
             assert removal.wait(TIMEOUT_SECONDS) == 0

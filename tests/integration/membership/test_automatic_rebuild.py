@@ -4,10 +4,13 @@ import os
 import shutil
 import signal
 
-from support.etcd_faults import hide_restoration, occupy_etcd_port, restore_directories, save_databases
+from support.etcd_faults import (destroy_etcd, hide_restoration, occupy_etcd_port, restore_directories,
+                                 save_databases)
 from support.job_steps import assert_downloads, complete_job
 from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster
+
+FAILING_IMPORT_SCRIPT = 'case "$*" in *etcd-import*) exit 1; esac; exec etcd "$@"'
 
 
 def test_quorum_returns_if_a_voter_is_emptied_while_a_rebooted_one_rejoins(tmp_path, small_input):
@@ -37,6 +40,23 @@ def test_power_failure_needs_no_node_that_was_removed(tmp_path, small_input):
         cluster.simulate_reboot(0)
         cluster.start_processes([0])
         assert_downloads(cluster, "job", digest)
+
+
+def test_failed_start_of_the_new_etcd_leaves_the_old_one_working(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.wrap_etcd(range(3), FAILING_IMPORT_SCRIPT)
+        cluster.start_all()
+        assert "cannot rebuild etcd" in cluster.run_operator("recover", exit_code=1).stderr
+        wait_until(lambda: cluster.get_job_code("job", 0) == 404)
+
+
+def test_nodes_that_cannot_start_etcd_leave_the_rebuild_to_a_later_one(tmp_path):
+    with MachineCluster(tmp_path, 7) as cluster:
+        cluster.wrap_etcd(range(6), FAILING_IMPORT_SCRIPT)
+        cluster.start_all()
+        destroy_etcd(cluster)
+        cluster.start_processes(range(7))
+        wait_until(lambda: cluster.get_job_code("job", 0) == 404)
 
 
 def test_etcd_that_has_lost_revisions_is_replaced(tmp_path, small_input):

@@ -159,12 +159,16 @@ def test_interrupted_and_concurrent_rebuilds_lose_nothing(tmp_path, small_input)
         cluster.start_all()
         _, digest = complete_job(cluster, "job", small_input)
         cluster.stop_processes([0])
-        cluster.wrap_etcd([0], 'case "$*" in *etcd-import*) exec sleep infinity; esac; exec etcd "$@"')
+        # The new member starts once the command has ended, and refuses the import that follows the promises.
+        cluster.wrap_etcd([0], f'case "$*" in *etcd-import*) until [ -e {tmp_path}/start ]; do sleep 0.1; done; '
+                               'exec etcd "$@" --max-request-bytes=300; esac; exec etcd "$@"')
         cluster.start_all()
         with cluster.start_process("cluster", "recover", "--directory", cluster.directory,
                                    stderr=subprocess.DEVNULL):
             wait_until((cluster.get_machine(0) / "data/etcd-import").exists)
-            cluster.stop_processes([0])
+        (tmp_path / "start").touch()
+        wait_until(lambda: "request is too large" in cluster.read_log(0))
+        cluster.stop_processes([0])
 
         def has_rebuilt():
             """The old etcd has a quorum, but must not answer."""
