@@ -48,8 +48,9 @@ void StoreWitness::record_save(const StoreContent& content, const std::function<
   save();
   saved_fingerprint_ = fingerprint;
   if (has_changed) write_fingerprints(nlohmann::json::array({fingerprint}));
-  // Until a store is admitted it has confirmed nothing, so its predecessor may still return.
-  if (content.state.is_admitted() && !std::exchange(has_recorded_store_id_, true))
+  // Until a store is admitted or a rebuild counts it, it has confirmed nothing, so its predecessor may return.
+  const bool has_confirmed = content.state.is_admitted() || content.state.admitting_generation.nonce != 0;
+  if (has_confirmed && !std::exchange(has_recorded_store_id_, true))
     record_store_id(config_, store_id_);
 }
 
