@@ -18,9 +18,9 @@ std::vector<HostEntry> parse_hosts(const std::string& text) {
 
 TEST(HostsFileTest, AcceptsFilesOfAnyEditor) {
   EXPECT_THAT(parse_hosts("\xEF\xBB\xBF"
-                          "Alpha1\r\n\r\n# comment\n  10.0.0.2:9000\teu-1 # rack 2\r\n[fd00::1]:80"),
+                          "Alpha1\r\n\r\n# comment\n  10.0.0.2:9000\teu-1 # rack 2\r\n[fd00::1]:443"),
               testing::ElementsAre(HostEntry{"alpha1"}, HostEntry{"10.0.0.2", 9000, "eu-1"},
-                                   HostEntry{"fd00::1", 80}));
+                                   HostEntry{"fd00::1", 443}));
 }
 
 TEST(HostsFileTest, AcceptsSpreadsheetsAndSkipsTheirHeader) {
