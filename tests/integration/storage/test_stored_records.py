@@ -10,8 +10,8 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from support.etcd_faults import PARTS, damage_all_databases, make_range
-from support.job_steps import assert_downloads, complete_job, get_next_recovery
+from support.etcd_faults import PARTS, damage_all_databases, find_leader, make_range
+from support.job_steps import assert_downloads, complete_job, get_lowest_resumed_round
 from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster
 from support.part_files import write_single_state_parts
@@ -89,7 +89,7 @@ def test_lost_job_resumes_from_the_round_that_a_client_has_seen(cluster, small_i
         assert cluster.run_json("status", "job")["committed_round"] >= paused["committed_round"] > 0
     status = cluster.run_json("wait", "job")
     assert status["job_id"] == paused["job_id"]
-    assert get_next_recovery(status, paused)["resumed_from_round"] >= paused["committed_round"]
+    assert get_lowest_resumed_round(status, paused) >= paused["committed_round"]
     assert_downloads(cluster, "job", status["digest"])
 
 
@@ -241,17 +241,22 @@ def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, 
         cluster.run("create", "kept")
         wait_until(lambda: len(read_members(cluster)["members"]) == 11
                    and not read_members(cluster)["previous_members"])
-        voters = [node["id"] for node in cluster.get_status()["nodes"] if node["voter"]][:5]
+        # With the leader among them, no election keeps the first deletion from reaching etcd.
+        voters = [node["id"] for node in cluster.get_status()["nodes"] if node["voter"]]
+        [leader, *_] = wait_until(lambda: find_leader(cluster, voters))
+        voters = [leader, *(node_id for node_id in voters if node_id != leader)][:5]
         stopped_nodes = sorted(set(range(11)) - set(voters))
         cluster.stop_processes(stopped_nodes)
         result_packs = {pack for pack in list_packs(cluster) if pack.name.split("-")[1] == RESULT_RETENTION}
         assert cluster.send_request("DELETE", "/v1/jobs/job", node_id=voters[0]).status == 503
+        assert not read_entries(cluster, HEAD)
         for is_restarted in (False, True):
             if is_restarted:
                 cluster.stop_processes(voters, signal.SIGTERM)
                 cluster.start_processes(voters)
             assert cluster.get_job_code("job", voters[0]) in (0, 503)
-            assert "only 5 of 11 members" in cluster.wait_for_problem("records cannot be stored")
+            # The count is lower until each of the five has answered.
+            assert "records cannot be stored" in cluster.wait_for_problem("only 5 of 11 members")
             names = ("job", "complete", "kept", "other")
             assert {cluster.get_job_code(name, voters[1]) for name in names} == {503}
             # Only the first has reached etcd: a node writes nothing without a recent publication.

@@ -39,10 +39,6 @@ def list_new_recoveries(status, earlier_status=None):
     return status["recoveries"][len(earlier_status["recoveries"]) if earlier_status else 0:]
 
 
-def get_next_recovery(status, earlier_status):
-    return list_new_recoveries(status, earlier_status)[0]
-
-
 def list_fault_causes(status, earlier_status=None):
     """Returns the causes of the recoveries since `earlier_status`, except for SPONTANEOUS_CAUSE."""
     return [recovery["cause"] for recovery in list_new_recoveries(status, earlier_status)
