@@ -11,7 +11,7 @@ from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, get_
 # The longest come first.
 SEEDS = ("unequal1", "checkpoint3", "frequent2", "zone1", "tenth1", "adjacent1", "spill6", "renumber4",
          "relay5", "steal2", "sweep2", "phase1", "closure1", "burst1", "long6", "disk1", "memory1", "1", "11",
-         "replace1", "concurrent1", "rebuild104")
+         "replace1", "concurrent1", "rebuild104", "cutoff1", "racks1")
 # Their progress checks take most of the limit if the host of a virtual machine steals processor time, which
 # it does while all cores are busy.
 LOW_LOAD_SEEDS = ("unequal1", "frequent2")
@@ -34,6 +34,7 @@ REQUIRED_COVERAGE = {
     "memory1": ["recoveries for lack of memory"],
     "concurrent1": ["lists with concurrent jobs", "recoveries after preemption"],
     "rebuild104": ["rebuilds"],
+    "cutoff1": ["rebuilds"],
     "checkpoint3": ["jobs recomputed"],
 }
 

@@ -13,7 +13,7 @@ from .testbed import Testbed
 TOLERATED_SCOPES = ("one", "minority")
 ALL_SCOPES = (*TOLERATED_SCOPES, "majority", "all")
 # A cluster of 11 nodes or more tolerates these once it is fully redundant.
-LARGE_CLUSTER_SCOPES = ("adjacent_third", "random_tenth", "zone")
+LARGE_CLUSTER_SCOPES = ("adjacent_third", "adjacent_minority", "random_tenth", "zone")
 
 
 @dataclass(frozen=True)
@@ -93,6 +93,10 @@ FAULTS = {
         ("all",), weight=0, needs_backup=True),
     "restart_in_partition": Fault(rebuild_faults.restart_cut_off_nodes, ("voter_majority",), weight=0),
     "destruction": Fault(rebuild_faults.destroy_nodes, ("minority",), weight=0, destroys_data=True),
+    "partition_before_loss": Fault(rebuild_faults.partition_before_loss, ("adjacent_minority",), weight=0,
+                                   destroys_data=True),
+    "partition_before_partial_loss": Fault(partial(rebuild_faults.partition_before_loss, survivor_count=1),
+                                           ("adjacent_minority",), weight=0, destroys_data=True),
     "obsolete_seeds": Fault(membership_faults.restart_with_obsolete_seeds, ("one",), weight=0),
     "relay_partition": Fault(relay_faults.partition_relays, weight=0),
     "drop_relay_requests": Fault(relay_faults.drop_relay_requests, weight=0),

@@ -9,6 +9,9 @@ from .testbed import ClusterOptions
 
 ADJACENT_FAULTS = ("kill", "power_loss", "pause", "partition", "empty_data", "reinstall")
 SCATTERED_FAULTS = (*ADJACENT_FAULTS, "old_data")
+REBUILD_SECONDS = 30  # With the rule `stall`, jobs must advance within 60 s of the fault.
+# Each takes less time than a rebuild of etcd, and has segments with many data fragments.
+SMALL_WORKLOADS = ("random --states 80000 --symbols 8 --reduction 1.5",)
 # The last two fit four of the nodes, but not the two that a client may ask for. The first has wide rows.
 MEMORY_WORKLOADS = (
     "ids --states 16000 --symbols 4096",
@@ -32,6 +35,25 @@ def generate_large_cluster_schedule(scope: str, fault_names: tuple[str, ...], se
     has_zones = scope == "zone"
     return Schedule(seed, generator.choice((12, 15, 21, 30) if has_zones else (11, 13, 16, 20, 31)), steps,
                     cluster_options=ClusterOptions(allows_zones=has_zones))
+
+
+def generate_cut_off_schedule(seed: int) -> Schedule:
+    """A minority with most voters has half of each stripe. It is lost first before the others have rebuilt
+    etcd, and then afterwards."""
+    steps = (FaultStep("partition_before_partial_loss", "adjacent_minority", "voter", "queue", 18),
+             FaultStep("partition_before_loss", "adjacent_minority", "voter", "upload", 0, True,
+                       rebuild_seconds=REBUILD_SECONDS))
+    return Schedule(seed, (41, 35, 48, 63)[seed % 4], steps, workloads=SMALL_WORKLOADS,
+                    cluster_options=ClusterOptions(allows_zones=False))
+
+
+def generate_rack_schedule(seed: int) -> Schedule:
+    """Many small zones alternate in the hosts file of a cluster with several stripes."""
+    node_count, zone_count = ((32, 8), (33, 17), (48, 12), (64, 22))[seed % 4]
+    steps = tuple(FaultStep("empty_data", "adjacent_third", "non_voter", trigger)
+                  for trigger in ("completion", "queue", "completion"))
+    return Schedule(seed, node_count, steps, workloads=SMALL_WORKLOADS,
+                    cluster_options=ClusterOptions(zone_count=zone_count))
 
 
 def generate_disk_schedule(seed: int) -> Schedule:

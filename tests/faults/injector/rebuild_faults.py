@@ -2,7 +2,7 @@
 
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from .disk_faults import DiskChange, get_backup_path, reinstall_machine, replace_disks, replace_with_copy
 from .machine import Machine
@@ -32,6 +32,16 @@ def destroy_nodes(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
     """The machines return, reinstalled, only after the fault."""
     with partition_nodes(testbed, node_ids), replace_disks(testbed, node_ids, reinstall_machine):
         yield
+
+
+@contextmanager
+def partition_before_loss(testbed: Testbed, node_ids: list[int], survivor_count: int = 0) -> Iterator[None]:
+    """The cut-off nodes work among themselves, and are then reinstalled, except for `survivor_count` nodes
+    without a vote. Those bring their records to the others, but too few of their fragments."""
+    survivors = sorted(set(node_ids) - set(testbed.list_voters()), reverse=True)[:survivor_count]
+    with ExitStack() as stack, partition_nodes(testbed, node_ids):
+        yield
+        stack.enter_context(replace_disks(testbed, sorted(set(node_ids) - set(survivors)), reinstall_machine))
 
 
 @contextmanager

@@ -5,9 +5,10 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
-from .cluster_schedules import (ADJACENT_FAULTS, SCATTERED_FAULTS, generate_concurrent_schedule,
+from .cluster_schedules import (ADJACENT_FAULTS, REBUILD_SECONDS, SCATTERED_FAULTS,
+                                generate_concurrent_schedule, generate_cut_off_schedule,
                                 generate_disk_schedule, generate_large_cluster_schedule,
-                                generate_memory_schedule, generate_rebuild_schedule,
+                                generate_memory_schedule, generate_rack_schedule, generate_rebuild_schedule,
                                 generate_replacement_schedule, generate_unequal_schedule,
                                 generate_upgrade_schedule)
 from .long_schedule import generate_long_schedule
@@ -30,7 +31,8 @@ GENERATORS_BY_PREFIX: dict[str, Callable[[int], Schedule]] = {
     "spill": generate_spill_schedule, "unequal": generate_unequal_schedule,
     "disk": generate_disk_schedule, "checkpoint": generate_checkpoint_schedule,
     "replace": generate_replacement_schedule, "concurrent": generate_concurrent_schedule,
-    "rebuild": generate_rebuild_schedule,
+    "rebuild": generate_rebuild_schedule, "cutoff": generate_cut_off_schedule,
+    "racks": generate_rack_schedule,
     "adjacent": partial(generate_large_cluster_schedule, "adjacent_third", ADJACENT_FAULTS),
     "tenth": partial(generate_large_cluster_schedule, "random_tenth", SCATTERED_FAULTS),
     "zone": partial(generate_large_cluster_schedule, "zone", SCATTERED_FAULTS),
@@ -41,7 +43,6 @@ FIRST_RESULT = FaultStep("none", "one", "worker", "immediate", 0, True)
 ETCD_LOSS = FaultStep("erased_etcd", "all_voters", "voter", "commit", 0, True)
 # Its rounds continue after the first commit, so a paused committer has an older round than its successor.
 DEEP_WORKLOAD = "layered --states 120000 --symbols 4 --depth 15000"
-REBUILD_SECONDS = 30  # With the rule `stall`, jobs must advance within 60 s of the fault.
 
 
 def make_reboot_overlap(reboot_scope: str) -> FaultStep:

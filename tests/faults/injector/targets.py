@@ -22,6 +22,11 @@ def select_nodes(testbed: Testbed, candidates: list[int], scope: str, role: str,
         count = math.ceil(len(candidates) / 3)
         first_node = min(node_ids[0], len(candidates) - count)
         return list(range(first_node, first_node + count))
+    if scope == "adjacent_minority":  # With the most nodes of `role`.
+        count = (len(candidates) - 1) // 2
+        return max((list(range(first_node, first_node + count))
+                    for first_node in range(len(candidates) - count + 1)),
+                   key=lambda minority: len(set(minority) & set(nodes_with_role)))
     zone = [node_id for node_id in node_ids if testbed.zones[node_id] == testbed.zones[node_ids[0]]]
     if scope == "minority" and testbed.zones[node_ids[0]]:
         return zone

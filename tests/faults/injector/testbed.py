@@ -19,7 +19,6 @@ from .network import Network, get_address, get_host_name, start_name_service
 from .sandbox import STATE_DIRECTORY, initialize_sandbox, install_previous_release
 
 MAX_NODE_COUNT_WITHOUT_ZONES = 10
-ZONE_COUNT = 3
 MAX_VOTER_COUNT = 9
 API_PORT = 7400
 PEER_PORT = API_PORT + 1
@@ -34,6 +33,7 @@ class ClusterOptions:
     thread_count: int = 1  # Of each node.
     memory_limits_mib: tuple[int, ...] = (NODE_MEMORY_MIB,)  # By node ID, repeated cyclically.
     allows_zones: bool = True  # If so, a cluster of over MAX_NODE_COUNT_WITHOUT_ZONES nodes has zones.
+    zone_count: int = 3  # They alternate from line to line of the hosts file.
     writes_traces: bool = False
     runs_previous_release: bool = False  # Until an upgrade fault.
     no_disk_rollback: bool = False  # The setting of that name, which rules out the fault old_disk_image.
@@ -69,7 +69,8 @@ class Testbed:
         self.machines: dict[int, Machine] = {}
         has_zones = options.allows_zones and node_count > MAX_NODE_COUNT_WITHOUT_ZONES
         # By node ID, including removed nodes.
-        self.zones = [f"zone{node_id % ZONE_COUNT}" if has_zones else "" for node_id in range(node_count)]
+        self.zones = [f"zone{node_id % options.zone_count}" if has_zones else ""
+                      for node_id in range(node_count)]
         self.cluster_status: dict[str, Any] = {}  # The latest one that a node with a quorum gave.
         self._options = options
         self._node_options = ("--threads", options.thread_count, "--memory-mib", NODE_MEMORY_MIB)
