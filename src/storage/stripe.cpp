@@ -130,7 +130,7 @@ unsigned compute_tolerance(unsigned width, unsigned worst_third_count) {
 
 /// Round-robin in the order of the zones can give a stripe adjacent nodes, if the zones alternate. It is
 /// otherwise the most even partition.
-StripePartition select_partition(StripePartition round_robin, const Topology& topology,
+StripePartition select_partition(const StripePartition& round_robin, const Topology& topology,
                                  const NodePositions& positions) {
   const LossModel loss_model(topology, {}, StripeLayout::kByWorstLoss);
   const auto sum_worst_losses = [&](const StripePartition& partition) {
@@ -349,7 +349,7 @@ std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
   std::vector<Stripe> stripes((nodes.size() + kMaxStripeWidth - 1) / kMaxStripeWidth);
   StripePartition partition = partition_round_robin(nodes, stripes.size());
   if (layout >= StripeLayout::kByWorstLoss && stripes.size() > 1)
-    partition = select_partition(std::move(partition), topology, positions);
+    partition = select_partition(partition, topology, positions);
   for (std::size_t stripe_index = 0; stripe_index < stripes.size(); ++stripe_index) {
     std::vector<NodeId>& holders = partition[stripe_index];
     interleave_nodes(holders, topology, &FailureDomains::host);

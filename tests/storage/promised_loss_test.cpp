@@ -154,8 +154,8 @@ TEST_P(PromisedLossTest, OnlyTheMajorityWritesDuringAPartition) {
     std::iota(nodes.begin(), nodes.end(), 0);
     std::ranges::shuffle(nodes, fleet.random);
     const std::vector<NodeId> first_stripe = placement.get_stripes(1).front().list_holders();
-    std::ranges::stable_partition(nodes,
-                                  [&](NodeId node) { return std::ranges::count(first_stripe, node) > 0; });
+    std::stable_partition(nodes.begin(), nodes.end(),
+                          [&](NodeId node) { return std::ranges::count(first_stripe, node) > 0; });
     const std::set<NodeId> minority(nodes.begin(), nodes.begin() + minority_size);
     ASSERT_LT(
         count_surplus_holders(placement, {.is_usable = [&](NodeId node) { return minority.contains(node); }}),
