@@ -9,5 +9,6 @@ is now kept, and its absent jobs are named; a marker file restores them. And ano
 
 One of four runs of the new test then lost its quorum. The diverged record of the voters lacked one that registered 0.1 s after the election, so the coordinator removed it, while the survivor
 stopped its own member as damaged. A new coordinator now keeps a voter whose member runs for five failure timeouts.
+In another run, all nodes gave up their list of the voters for that record, and so reached no member. They now wait until it names the actual members.
 
 **Test.** `test_job_that_only_the_survivor_has_completed_stays_complete_under_another_placement`, `job_rescue_test.cpp`.

@@ -6,6 +6,7 @@
 
 #include "cluster/membership/records.h"
 #include "config/node_files.h"
+#include "etcd/client/etcd_admin.h"
 #include "etcd/client/etcd_gateway.h"
 #include "net/rpc.h"
 
@@ -75,6 +76,12 @@ void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& vi
   const VoterList voters = get_voters();
   if (!is_connected || voters.revision <= view.voters_revision) return;
   const ClusterView current_view = fetch_view(etcd_);
+  // A diverged database of release 0.3.0 names former voters, until the coordinator has rewritten its record.
+  const auto is_recorded = [&](const EtcdMember& member) {
+    const std::optional<NodeAddress> address = find_member_address(member.peer_url, current_view, {});
+    return member.is_learner || (address && current_view.nodes.at(address->id).voter);
+  };
+  if (!voters.history.has_stored_records() && !std::ranges::all_of(list_members(etcd_), is_recorded)) return;
   std::unique_lock lock(mutex_);
   if (voters_.revision == voters.revision && voters.revision > current_view.revision) {
     voters_.revision = -1;

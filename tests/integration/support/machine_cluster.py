@@ -35,7 +35,8 @@ def wait_for_process_groups(group_ids: list[int]) -> None:
     """A killed etcd member can outlast its node, and still hold its ports and change its files."""
     search = subprocess.run(["pgrep", "--pgroup", ",".join(map(str, group_ids))], stdout=subprocess.PIPE)
     for process_id in search.stdout.split():
-        with suppress(ProcessLookupError), open(os.pidfd_open(int(process_id)), "rb", 0) as process:
+        with (suppress(ProcessLookupError, FileNotFoundError),  # The second for one that is being reaped.
+              open(os.pidfd_open(int(process_id)), "rb", 0) as process):
             poller = select.poll()
             poller.register(process, select.POLLIN)  # Readable once all threads have ended.
             assert poller.poll(1000 * TIMEOUT_SECONDS), f"process {int(process_id)} outlasts SIGKILL"

@@ -41,8 +41,9 @@ def assert_has_job(cluster, name):
 
 
 def wait_for_results(cluster, *names):
-    """Until they are rescued, the jobs are absent or unfinished."""
-    wait_until(lambda: all(list_jobs(cluster).get(name, (0, ""))[1] == "complete" for name in names))
+    """Until they are rescued, the jobs are absent or unfinished. One answer must have all of them."""
+    wait_until(lambda: {name for name, (_, state) in list_jobs(cluster).items() if state == "complete"}
+               >= set(names))
     for name in names:
         assert_has_job(cluster, name)
 
