@@ -101,11 +101,13 @@ after the builds.
 Not changed: until a member first answers, the supervisor's check of it has a timeout of 1 s that does not grow. In these runs it restarted members
 after 20 s that were probably just starved.
 
-**Required coverage of the schedules.** Only two entries raced a step: the epochs interrupted in the output and in a closure. `trigger NAME` needs only a
+**Required coverage of the schedules.** Two entries raced a step: the epochs interrupted in the output and in a closure. `trigger NAME` needs only a
 line of a log or trace, which stays there. Both schedules now begin with the kill of a held job, and keep all their other faults.
 
 - The first report of a closure precedes its first operation, so a kill there counts for the step before. The closure now also reports between its passes.
 - Holding rank 0 in the output does not force a theft: in `damaged_scratch` it has no further task. That job has over 20 thefts anyway.
+- We first missed a third race, and found it by looking at the counts: `concurrent1` had 0 to 4 preemptions, and none in 1 of 7 runs. Its first job is now held
+  until another preempts it, and 10 runs had 3 to 6.
 - The count of postponements follows from the faults: a partition and reboots that together exceed half of the voters cannot end in a rejoin. It stays exact.
 
 **Five voters without a majority.** By reading, the test had two races. It demanded "only 5 of 11" of the first report, although the count is lower until all five have

@@ -4,7 +4,8 @@ import random
 
 from ..clients.job_client import ALL_WORKERS
 from .catalog import DISK_CHANGES, FAULTS
-from .schedule import FIRST_TRIGGERS, ROLES, SECOND_FAULTS, FaultStep, Schedule, StaleQuorumStep
+from .schedule import (FIRST_TRIGGERS, ROLES, SECOND_FAULTS, FaultStep, HeldPreemption,
+                       Schedule, StaleQuorumStep)
 from .testbed import ClusterOptions
 
 ADJACENT_FAULTS = ("kill", "power_loss", "pause", "partition", "empty_data", "reinstall")
@@ -90,7 +91,7 @@ def generate_concurrent_schedule(seed: int) -> Schedule:
              FaultStep("drain", generator.choice(("minority", "all")), generator.choice(ROLES), "commit"),
              generate_short_step(generator), generate_short_step(generator))
     return Schedule(seed, generator.choice((5, 8)), steps, max_priority=2, client_count=4,
-                    worker_counts=(1, 1, 2, 3, 4, ALL_WORKERS))
+                    worker_counts=(1, 1, 2, 3, 4, ALL_WORKERS), held_step=HeldPreemption(client_index=1))
 
 
 def generate_rebuild_schedule(seed: int) -> Schedule:

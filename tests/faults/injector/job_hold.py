@@ -1,4 +1,4 @@
-"""Holds the first jobs of a schedule at a pause point, so that a fault cannot miss a short step."""
+"""Holds the first jobs of a schedule at a pause point, so that a fault or a preemption cannot miss them."""
 
 import os
 import threading
@@ -6,42 +6,49 @@ from pathlib import Path
 
 from support.pause_points import DIRECTORY_VARIABLE, JobPause
 
-from .schedule import HeldKill
+from .schedule import HeldKill, HeldPreemption
 from .testbed import poll_until
 
 
 class JobHold:
-    def __init__(self, held_kill: HeldKill | None, directory: Path) -> None:
-        """Must precede the start of the nodes. Without `held_kill`, no job is held."""
-        self._held_kill = held_kill
+    def __init__(self, step: HeldKill | HeldPreemption | None, directory: Path) -> None:
+        """Must precede the start of the nodes. Without `step`, no job is held."""
+        self._step = step
         self._pauses: dict[str, JobPause] = {}
         self._lock = threading.Lock()
+        self._may_start_other_jobs = threading.Event()
         directory.mkdir()
         os.environ[DIRECTORY_VARIABLE] = str(directory)
 
     def add_job(self, name: str) -> None:
-        """Must precede the submission of the job."""
+        """Must precede the submission of the job. Blocks while another job must start first."""
         with self._lock:
-            if self._held_kill:
-                self._pauses[name] = JobPause(name, step=self._held_kill.step_name)
+            if isinstance(self._step, HeldKill):
+                self._pauses[name] = JobPause(name, step=self._step.step_name)
+            if not isinstance(self._step, HeldPreemption):
+                return
+            if f"-client{self._step.client_index}-" in name:
+                self._pauses[name] = JobPause(name)
+                return
+        self._may_start_other_jobs.wait()
 
     def wait_for_held_job(self) -> str:
         """Returns the job's name, or raises TimeoutError."""
-        assert self._held_kill
-        step_name = self._held_kill.step_name
-
         def list_held_jobs() -> list[str]:
             with self._lock:
                 return [name for name, pause in self._pauses.items() if pause.read_position()]
 
-        name: str = poll_until(list_held_jobs, f"a job pauses in the step `{step_name}`")[0]
-        for _ in range(self._held_kill.skipped_report_count):
-            self._pauses[name].move_to(step=step_name)
-            poll_until(self._pauses[name].read_position, f"job {name} pauses again in the step `{step_name}`")
+        name: str = poll_until(list_held_jobs, f"a job pauses for {self._step}")[0]
+        if isinstance(self._step, HeldKill):
+            for _ in range(self._step.skipped_report_count):
+                self._pauses[name].move_to(step=self._step.step_name)
+                poll_until(self._pauses[name].read_position, f"job {name} pauses again for {self._step}")
+        self._may_start_other_jobs.set()
         return name
 
     def release_jobs(self) -> None:
         with self._lock:
-            self._held_kill = None
+            self._step = None
             for pause in self._pauses.values():
                 pause.release_job()
+        self._may_start_other_jobs.set()

@@ -46,7 +46,7 @@ OUTPUT_SCHEDULE = Schedule(
                  for fault, role, delay in (("kill", "committer", 0), ("kill", "worker", 0.02),
                                             ("power_loss", "committer", 0), ("kill", "committer", 0.05))),
     workloads=PHASE_WORKLOADS[-1:], cluster_options=TRACED_CLUSTER, trigger_timeout_seconds=60,
-    held_kill=HeldKill("writing rows"))
+    held_step=HeldKill("writing rows"))
 SPLIT_SCHEDULE = Schedule(
     16, 3, tuple(FaultStep(fault, "one", role, trigger, delay_seconds=delay)
                  for fault, role, trigger, delay in (("kill", "committer", "sweep_split", 0),
@@ -96,7 +96,7 @@ def generate_closure_schedule(seed: int) -> Schedule:
              *(generate_step(generator, *trigger) for trigger in generator.sample(CLOSURE_TRIGGERS, 3)))
     return Schedule(seed, generator.choice((3, 4)), steps, workloads=(CLOSURE_WORKLOAD,),
                     cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60,
-                    held_kill=HeldKill("solving a closure", skipped_report_count=1))
+                    held_step=HeldKill("solving a closure", skipped_report_count=1))
 
 
 def generate_sweep_schedule(seed: int) -> Schedule:

@@ -57,6 +57,14 @@ class HeldKill:
 
 
 @dataclass(frozen=True)
+class HeldPreemption:
+    """The first job of one client starts before all others, and is held until one of them preempts it."""
+
+    client_index: int
+    timeout_seconds: float = 60  # With some seeds, no job has a higher priority.
+
+
+@dataclass(frozen=True)
 class Schedule:
     seed: int
     node_count: int
@@ -71,7 +79,7 @@ class Schedule:
     client_count: int = 2  # Each has one job at a time.
     worker_counts: tuple[int, ...] = DEFAULT_WORKER_COUNTS  # Each job asks for a random one of them.
     submit_options: tuple[str, ...] = ()
-    held_kill: HeldKill | None = None  # Precedes the steps.
+    held_step: HeldKill | HeldPreemption | None = None  # Precedes the steps.
 
 
 def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:

@@ -10,14 +10,14 @@ from ..checker.liveness import MAX_POSTPONEMENT_COUNT
 from ..clients.client_group import LIVENESS_TIMEOUT_SECONDS, run_clients
 from ..clients.job_client import JobClient
 from ..clients.workloads import Workload
-from ..history import PROGRESS_EVENT_TYPES
+from ..history import PROGRESS_EVENT_TYPES, Status
 from .catalog import DISK_CHANGES, FAULTS, LARGE_CLUSTER_SCOPES
 from .disk_faults import back_up_disks, replace_disks
 from .job_hold import JobHold
 from .log_watcher import LogWatcher
 from .process_faults import kill_nodes
 from .rejoin_monitor import RejoinMonitor, is_stall_unavoidable
-from .schedule import FaultStep, GrowthStep, Schedule, StaleQuorumStep
+from .schedule import FaultStep, GrowthStep, HeldPreemption, Schedule, StaleQuorumStep
 from .targets import select_nodes
 from .testbed import Testbed, poll_until
 
@@ -63,19 +63,24 @@ class ScheduleRunner:
             may_postpone_progress = False
         self._inject_fault(step, [], may_postpone_progress)
 
-    def run_held_kill(self, hold: JobHold) -> None:
-        try:
-            job = hold.wait_for_held_job()
-            [committer, *_] = poll_until(
-                lambda: (self._testbed.operator.run_command("status", job).output or {}).get("workers"),
-                f"job {job} has workers")
-            fields = {"fault": "kill", "nodes": [committer]}
-            self._history.record_event("fault_start", role="committer", trigger="pause point", **fields)
-            with kill_nodes(self._testbed, [committer]):
-                hold.release_jobs()
-            self._history.record_event("fault_end", **fields)
-        finally:
+    def run_held_step(self, hold: JobHold) -> None:
+        job = hold.wait_for_held_job()
+
+        def get_status() -> Status:
+            return self._testbed.operator.run_command("status", job).output or {}
+
+        if isinstance(step := self._schedule.held_step, HeldPreemption):
+            with suppress(TimeoutError):  # The coverage shows whether there was a preemption.
+                poll_until(lambda: "interrupted by job" in str(get_status()), f"job {job} is preempted",
+                           step.timeout_seconds)
             hold.release_jobs()
+            return
+        [committer, *_] = poll_until(lambda: get_status().get("workers"), f"job {job} has workers")
+        fields = {"fault": "kill", "nodes": [committer]}
+        self._history.record_event("fault_start", role="committer", trigger="pause point", **fields)
+        with kill_nodes(self._testbed, [committer]):
+            hold.release_jobs()
+        self._history.record_event("fault_end", **fields)
 
     def wait_until_redundant(self) -> None:
         with ExitStack() as stack:
@@ -173,7 +178,7 @@ class ScheduleRunner:
 
 def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory: Path) -> None:
     """Must run in the sandbox, once per process."""
-    hold = JobHold(schedule.held_kill, output_directory / "pauses")
+    hold = JobHold(schedule.held_step, output_directory / "pauses")
     testbed = Testbed(schedule.node_count, output_directory, schedule.cluster_options)
     if schedule.waits_for_cluster:
         testbed.wait_until_redundant()
@@ -185,8 +190,8 @@ def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory
         runner = ScheduleRunner(testbed, clients, schedule)
         try:
             poll_until(testbed.refresh_cluster_status, "the cluster has a coordinator")
-            if schedule.held_kill:
-                runner.run_held_kill(hold)
+            if schedule.held_step:
+                runner.run_held_step(hold)
             for step in schedule.steps:
                 runner.run_step(step)
             runner.rejoin_monitor.wait_until_rejoined()
@@ -194,6 +199,7 @@ def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory
         except TimeoutError as error:
             testbed.history.record_event("timeout", condition=str(error))
         finally:
+            hold.release_jobs()
             runner.rejoin_monitor.stop_polling()
     for machine in testbed.machines.values():
         machine.kill_node()
