@@ -24,7 +24,7 @@ def get_node_states(cluster):
 
 
 def list_voters(cluster):
-    return [node["id"] for node in cluster.get_status()["nodes"] if node["voter"]]
+    return [node["id"] for node in cluster.get_status().get("nodes", []) if node["voter"]]
 
 
 def test_power_failure_keeps_an_addition_and_its_removal(tmp_path):
@@ -56,6 +56,7 @@ def test_addition_avoids_the_etcd_of_a_minority(tmp_path):
         cluster.start_all()
         with pause_nodes(cluster, list_voters(cluster)[-5:]):
             cluster.run_operator("recover")
+            wait_until(lambda: len(list_voters(cluster)) == 6)
             cluster.run_operator("add", cluster.get_host(11))
         wait_until(lambda: all(cluster.get_job_code("job", node_id) == 404 for node_id in range(11)))
         wait_until(lambda: get_node_states(cluster).get(11) == "never-started")
