@@ -34,6 +34,16 @@ the nodes that it can use. If more than a minority of the members answers, the u
 So no write waits for its slowest four holders. While a stripe has at most 18 usable holders, each writing node calls the usable nodes once in 5 s.
 A cluster of over 31 members of which only a minority has ever started now stores nothing.
 
+Three alternating runs on 48 nodes that shared five cores of a busy machine. The new program also had other fixes of this release.
+
+| seconds | 0.5.0 | now |
+| --- | --- | --- |
+| upload of 1.5 million random states | 1.27, 1.33, 1.08 | 1.24, 1.03, 1.27 |
+| their job on all nodes | 10.3, 11.2, 10.4 | 10.8, 9.7, 11.2 |
+| `submit --wait` of 4,000 states | 0.38, 0.39, 0.38 | 0.49, 0.39, 0.47 |
+
+The tiny job was a fifth to a quarter slower in two runs; the cause was not isolated. Nothing was measured on 400 machines.
+
 **What remains.** A write that reaches its quorum in the instant before a partition can have its last fragments dropped. It then survives an
 adjacent third, as promised, but not the loss of that minority. A job's later writes fail, so nothing commits it, unless it was the last write of a commit.
 An upload's receipt travels with the client to the other side, so a cluster of over 31 nodes probes the segments when a part is finished.

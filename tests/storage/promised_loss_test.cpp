@@ -280,6 +280,24 @@ TEST(EarlierLayoutTest, WriteBeforeARetirementIsRepairedByTheUpgrade) {
   EXPECT_EQ(count_endangered_segments(fleet), 0);
 }
 
+TEST(EarlierLayoutTest, OnlyItEndangersAWriteDuringAnOutageAfterRemovalsAndARetirement) {
+  for (const StripeLayout layout : {StripeLayout::kByMargin, kCurrentLayout}) {
+    SimulatedFleet fleet(31, make_zones(ZoneOrder::kAdjacent, 31, 1), 1, layout);
+    fleet.destroy_node(23);
+    fleet.advance_time(kSettlingTime);
+    fleet.write_segments();
+    for (const NodeId node : {4, 19, 17, 2}) fleet.remove_node(node);
+    fleet.advance_time(kSettlingTime);
+    fleet.destroy_node(1);
+    fleet.advance_time(kSettlingTime);
+    ASSERT_EQ(fleet.list_members(), fleet.list_running_nodes());
+    EXPECT_EQ(count_endangered_segments(fleet) > 0, layout != kCurrentLayout);
+    fleet.upgrade_release();
+    fleet.advance_time(kSettlingTime);
+    EXPECT_EQ(count_endangered_segments(fleet), 0);
+  }
+}
+
 TEST(ReleasedSlotTest, SingleOutagesLeaveNoFragmentsBehind) {
   for (const unsigned node_count : {12, 32, 34, 36, 42, 100}) {
     for (const unsigned zone_count : {1, 3}) {
