@@ -34,8 +34,14 @@ class Buffer {
   Buffer(std::initializer_list<T> values) { append({values.begin(), values.size()}); }
   Buffer(const Buffer& other) { append(other); }
   Buffer(Buffer&& other) noexcept { swap(other); }
-  Buffer& operator=(Buffer other) noexcept {
-    swap(other);
+  // With one noexcept operator that takes a value, GCC makes the copy assignment of an enclosing class
+  // noexcept.
+  Buffer& operator=(const Buffer& other) {
+    if (this != &other) Buffer(other).swap(*this);
+    return *this;
+  }
+  Buffer& operator=(Buffer&& other) noexcept {
+    Buffer(std::move(other)).swap(*this);
     return *this;
   }
   ~Buffer() { std::free(begin_); }
