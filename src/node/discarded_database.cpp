@@ -58,14 +58,16 @@ std::set<JobId> list_adoptable_ids(const RecordSet& records) {
   return job_ids;
 }
 
-/// Its deletion would otherwise free the fragments of the job that has the same ID.
-void mark_shared_id(EtcdClient& etcd, const std::string& name) {
+/// Its deletion would otherwise free the fragments of the job that has the same ID. Returns whether it was
+/// marked before: a rebuild can take back a new mark.
+bool mark_shared_id(EtcdClient& etcd, const std::string& name) {
   std::optional<Job> job = find_job(etcd, name);
-  if (!job || job->record.shares_id) return;
+  if (!job || job->record.shares_id) return true;
   JobUpdate update{.record = job->record};
   update.record->shares_id = true;
   if (update_job(etcd, *job, std::move(update)) != UpdateOutcome::kApplied)
     throw UnavailableError(fmt::format("job {} has changed", name));
+  return false;
 }
 
 /// `jobs` were stored under `placement`. The removed nodes that have their fragments are drained again.
@@ -145,10 +147,12 @@ bool DiscardedDatabase::check_file() {
                            "they were deleted, delete the database.",
                            restoration_marker_.string()));
   for (const auto& [name, other_name] : exclusive.blocked_jobs) {
-    mark_shared_id(etcd, other_name);
-    sentences.push_back(fmt::format(
-        "Only {0} has the job {1}, and job {2} has its ID. Download {2} and delete it, and {1} returns.",
-        file, name, other_name));
+    const std::string remedy =
+        mark_shared_id(etcd, other_name)
+            ? fmt::format("Download {} and delete it, and {} returns.", other_name, name)
+            : fmt::format("Do not delete {} yet.", other_name);
+    sentences.push_back(
+        fmt::format("Only {} has the job {}, and job {} has its ID. {}", file, name, other_name, remedy));
   }
   const std::string previous_problem = std::exchange(problem_, fmt::format("{}", fmt::join(sentences, " ")));
   if (problem_.empty()) {

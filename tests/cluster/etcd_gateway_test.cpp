@@ -106,10 +106,15 @@ TEST_F(EtcdGatewayTest, TwoVotersDoNotWaitForASilentWitnessOnEachCall) {
 
 TEST_F(EtcdGatewayTest, TwoVotersThatDifferBlockNoUpgrade) {
   const FakeMember member(get_config(0).credentials, 0s, 200, R"({"members":[{},{}]})");
+  const FakeMember other(get_config(0).credentials, 0s, 200, R"({"members":[{},{}]})");
   EtcdGateway gateway = make_gateway(member);
-  gateway.set_endpoints({member.get_url(), "other-voter", "desired-voter"});
+  gateway.set_endpoints({member.get_url(), "desired-voter", other.get_url()});
+  gateway.set_voter_count(3);
   const MemberReply reply = gateway.call_member("any", nlohmann::json::object(), {.attempt_timeout = 60s});
-  const auto contradict = [](const CallOptions&) { return false; };
+  const auto contradict = [&](const CallOptions& witness) {
+    if (witness.endpoint != other.get_url()) throw UnavailableError("timeout");
+    return false;
+  };
   EXPECT_THROW(gateway.confirm_reply(reply, 1, contradict), DamagedMemberError);
   gateway.require_history({}, /*revision=*/1);
   EXPECT_NO_THROW(gateway.confirm_reply(reply, 1, contradict));

@@ -172,6 +172,7 @@ void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
   std::string cause;
   do {
     bool is_contradicted = false;
+    std::string contradicting_witness;
     for (const std::string& witness : list_witnesses(reply.endpoint)) {
       get_endpoint();  // Throws if the calls are aborted.
       std::unique_lock lock(mutex_);
@@ -183,6 +184,7 @@ void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
           return accept_reply();
         }
         is_contradicted = true;
+        contradicting_witness = witness;
         has_seen_damage_ = true;
       } catch (const UnavailableError& error) {
         // The endpoints include nodes that have yet to join.
@@ -196,7 +198,10 @@ void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
     }
     if (is_contradicted) {
       // No third member can decide. The upgrade compares the other database once it has stored this one.
-      if (has_seen_unstored_history_ && has_few_voters(reply.endpoint)) return accept_reply();
+      // Its record of the voters may be outdated, so both members are asked for their number.
+      if (has_seen_unstored_history_ && lists_few_voters(reply.endpoint) &&
+          lists_few_voters(contradicting_witness))
+        return accept_reply();
       abandon_endpoint(reply.endpoint);
       throw DamagedMemberError(
           fmt::format("the etcd member {} differs from the others at revision {}", reply.endpoint, revision));
@@ -312,7 +317,10 @@ std::optional<json> EtcdGateway::query_member(const std::string& endpoint, const
 }
 
 bool EtcdGateway::has_few_voters(const std::string& endpoint) {
-  if (voter_count_ >= kMinVoterCountForConfirmation) return false;
+  return voter_count_ < kMinVoterCountForConfirmation && lists_few_voters(endpoint);
+}
+
+bool EtcdGateway::lists_few_voters(const std::string& endpoint) {
   const std::optional<json> reply = query_member(endpoint, "cluster/member/list", json::object());
   const auto is_voter = [](const json& member) { return !member.value("isLearner", false); };
   return reply &&

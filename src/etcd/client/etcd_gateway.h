@@ -105,6 +105,7 @@ class EtcdGateway {
   std::optional<nlohmann::json> query_member(const std::string& endpoint, const char* method,
                                              const nlohmann::json& request);
   bool has_few_voters(const std::string& endpoint);
+  bool lists_few_voters(const std::string& endpoint);
   std::vector<std::string> list_witnesses(const std::string& excluded_endpoint) const;
   RevisionOffset get_revision_offset() const;
   nlohmann::json translate_request(const nlohmann::json& request, bool is_write) const;
