@@ -79,6 +79,7 @@ struct PartCheckResult {
   bool has_unknown_symbols = false;  ///< It has none, but a release before 0.4.0 uploaded its input.
   PieceVersion piece_version = PieceVersion::kCurrent;  ///< The latest that the node reads.
   ProtocolVersion protocol_version = ProtocolVersion::kCurrent;
+  bool has_unreadable_symbols = false;  ///< Of an uploading job. store_symbols replaces them.
 };
 
 /// The names of a job's symbols, and its tables (client/job_tables.h). Both fields are opaque to the nodes,
@@ -113,6 +114,8 @@ struct FinishOptions {
   std::optional<std::uint64_t> result_digest;
   /// If set, nothing is added unless the job then has all states, and is this input.
   std::optional<SubmittedInput> submission;
+  /// The client sets the previous two whenever they apply. One of a release before 0.6.0 never does.
+  bool is_current_client = false;
 };
 
 struct UploadSession {
@@ -171,7 +174,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, diges
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
-                                   conflict, has_unknown_symbols, piece_version, protocol_version)
+                                   conflict, has_unknown_symbols, piece_version, protocol_version,
+                                   has_unreadable_symbols)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSymbols, hash, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, is_different_input, reason)

@@ -3,7 +3,10 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "client/job_symbols.h"
+#include "client/upload.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/symbol_table.h"
 
@@ -76,6 +79,35 @@ void require_supported_tables(const std::string& name, const PartCheckResult& jo
   if (!job.has_unknown_symbols) return;
   if (tables.rules.label_table || tables.rules.byte_classes) reject_tables_of_old_job(name);
   if (job.is_sealed || job.part_count > 0) require_saved_names(names, name, dialect);
+}
+
+void require_revocable_tables(ApiClient& client, const std::string& name, const PartCheckResult& job,
+                              const ExpectedInput& expected, const Input& input) {
+  if (job.protocol_version == ProtocolVersion::kCurrent || expected.job_id == 0 || job.is_sealed ||
+      !job.symbol_hash.empty())
+    return;
+  std::set<StateNumber> shard_indexes;
+  for (const ShardFile& file : input.shard_files) shard_indexes.insert(file.header.shard_index);
+  const std::size_t shard_count =
+      input.shard_files.empty() ? 0 : input.shard_files[0].header.shape.shard_count;
+  // The client compares the digest of a whole input before it stores anything.
+  if (shard_count == 0 ? covers_all_states(input.parts) : shard_indexes.size() == shard_count) return;
+  const nlohmann::json status = client.get_status(name);
+  // Any other job is sealed only by a submission that names its tables.
+  if (!status.value("requires_job_id", false)) return;
+  if (shard_count > 0) {
+    for (const PartRange& part : client.list_parts(name)) shard_indexes.insert(part.first_state);
+  }
+  if (!expected.digest && status.at("refused_input").is_null() && shard_indexes.size() == shard_count) return;
+  throw InvalidInputError(
+      fmt::format("{}: a cluster before release 0.6.0 keeps the symbol names and tables of a submit that it "
+                  "refuses; upload INPUT with them and submit without INPUT, or finish the upgrade",
+                  input.files[0]));
+}
+
+RuleTables fetch_uploaded_rules(ApiClient& client, const std::string& name, const PartCheckResult& job) {
+  if (job.is_sealed || job.symbol_hash.empty() || job.has_unreadable_symbols) return {};
+  return decode_job_tables(client.get_symbols(name, job.job_id)).rules;
 }
 
 std::string identify_job_tables(ApiClient& client, const std::string& name, const PartCheckResult& job,

@@ -83,6 +83,13 @@ UploadSummary upload_input(ApiClient& client, ProgressDisplay& display, const Tr
   if (input.mapped && !covers_all_states(input.parts))
     upload.result_digest = input.mapped->get_files()[0].get_result_digest();
   upload.observe_job_id = [&](JobId known_job_id) { job_id = known_job_id; };
+  RuleTables job_rules;
+  const TablePaths job_paths{.label_table = "job " + options.job_name};
+  if (upload.symbols.hash.empty() && !input.parts.empty()) {
+    upload.check_new_labels = [&](StateNumber first_state, std::span<const Label> labels) {
+      require_known_labels(job_paths, job_rules, first_state, labels);
+    };
+  }
   upload.check_job = [&](const PartCheckResult& job) {
     require_supported_tables(options.job_name, job, tables, input.symbol_names, options.text.dialect);
     if (upload.result_digest && job.protocol_version < ProtocolVersion::kCurrent) {
@@ -92,6 +99,7 @@ UploadSummary upload_input(ApiClient& client, ProgressDisplay& display, const Tr
                       input.files[0]));
     }
     if (steps.check_job) steps.check_job(job, upload.symbols.hash);
+    if (upload.check_new_labels) job_rules = fetch_uploaded_rules(client, options.job_name, job);
   };
   upload.check_labels = [&](StateNumber first_state, std::span<const Label> labels) {
     require_known_labels(options.tables, tables.rules, first_state, labels);
@@ -144,6 +152,8 @@ ProtocolVersion upload_submitted_input(ApiClient& client, ProgressDisplay& displ
   ProtocolVersion version{};
   const auto check_job = [&](const PartCheckResult& job, const std::string& symbol_hash) {
     version = job.protocol_version;
+    if (!symbol_hash.empty())
+      require_revocable_tables(client, options.job_name, job, options.expected, input);
     if (symbol_hash.empty() && !options.expected.table_digest) return;
     submission.expected_symbol_hash = symbol_hash.empty() ? job.symbol_hash : symbol_hash;
     require_table_digest(*submission.expected_symbol_hash, options.expected);

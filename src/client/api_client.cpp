@@ -65,6 +65,7 @@ PartCheckResult ApiClient::check_parts(const std::string& name, JobId job_id, co
                                            view_as_bytes(add_legacy_fields(check).dump())});
   result.emplace("protocol_version", result.contains("piece_version") ? ProtocolVersion::kRelease050
                                                                       : ProtocolVersion::kRelease040);
+  result.emplace("has_unreadable_symbols", false);
   result["piece_version"] =
       std::min(result.value("piece_version", PieceVersion::kLegacy), PieceVersion::kCurrent);
   return result;
@@ -101,7 +102,8 @@ JobSymbols ApiClient::get_symbols(const std::string& name, JobId job_id) {
 
 void ApiClient::finish_parts(const std::string& name, const FinishOptions& options,
                              const std::vector<FinishedPart>& parts) {
-  std::string target = make_job_target(name, "/parts?job_id={}", options.job_id);
+  std::string target = make_job_target(name, "/parts?job_id={}&current_client={:d}", options.job_id,
+                                       options.is_current_client);
   if (options.digest) target += "&digest=" + format_digest(*options.digest);
   if (!options.symbol_hash.empty()) target += "&symbol_hash=" + options.symbol_hash;
   if (options.result_digest) target += "&result_digest=" + format_digest(*options.result_digest);

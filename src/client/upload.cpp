@@ -39,6 +39,8 @@ class Uploader {
     const PartRange range = get_part_range(part);
     ReadOptions options{
         .thread_count = thread_count, .piece_version = piece_version_, .check_labels = options_.check_labels};
+    if (options_.check_new_labels && !check_.is_stored(range))
+      options.check_labels = options_.check_new_labels;
     options.sort_memory_bytes = std::min(options.sort_memory_bytes, sort_memory_limit_);
     get_row_operations(part.shape).read_input_segments(part, options, [&](InputSegment segment) {
       if (!parts_.empty() && segment.summary.range == part.range &&
@@ -228,9 +230,14 @@ void commit_upload(ApiClient& client, const std::string& name, const PartCheckRe
     require_input_digest(summary.digest_share, *options.expected.digest, digest_remedy);
   FinishOptions finish{summary.job_id, rows_digest, options.symbols.hash};
   finish.result_digest = options.result_digest;
+  finish.is_current_client = true;
   if (options.identify_submission) finish.submission = options.identify_submission(summary);
-  if (!finish.symbol_hash.empty() && job.symbol_hash.empty())
+  const bool replaces_symbols = job.has_unreadable_symbols && finish.symbol_hash == job.symbol_hash;
+  if (!finish.symbol_hash.empty() && (job.symbol_hash.empty() || replaces_symbols))
     client.store_symbols(name, summary.job_id, options.symbols);
+  // A full digest stands for the names and tables that the command omits.
+  if (finish.submission && finish.symbol_hash.empty())
+    finish.symbol_hash = finish.submission->symbol_hash.value_or("");
   client.finish_parts(name, finish, parts);
 }
 

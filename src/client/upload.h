@@ -36,6 +36,8 @@ struct UploadOptions {
   /// Is called before any part is sent, also if the name is free.
   std::function<void(const PartCheckResult&)> check_job = [](const PartCheckResult& /*job*/) {};
   decltype(ReadOptions::check_labels) check_labels;
+  decltype(ReadOptions::check_labels)
+      check_new_labels;  ///< If set, replaces it for parts that the job lacks.
   /// If set, is called once all parts are read, and returns FinishOptions::submission.
   std::function<SubmittedInput(const UploadSummary&)> identify_submission;
 };

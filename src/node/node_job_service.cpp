@@ -11,6 +11,7 @@
 #include "job/transfer/input_identity.h"
 #include "job/transfer/result_reader.h"
 #include "job/transfer/submission.h"
+#include "job/transfer/unreadable_parts.h"
 #include "job/transfer/upload_service.h"
 #include "node/audit_record.h"
 #include "node/cluster_report.h"
@@ -78,7 +79,10 @@ class NodeJobService : public JobService {
     require_quorum();
     const Job job = read_job(node_.etcd, name, job_id);
     if (!job.symbol_hash.empty()) reject_unreadable_job(name, job.id, Readability::kUnreachable);
-    return read_job_symbols(node_.etcd, *stores_.open_store(job, Retention::kResult), job);
+    const auto store = stores_.open_store(job, Retention::kResult);
+    if (job.record.state == JobState::kUploading)
+      require_readable_symbols(node_.etcd, *store, job, job.symbol_hash);
+    return read_job_symbols(node_.etcd, *store, job);
   }
 
   void finish_parts(const std::string& name, const FinishOptions& options,

@@ -168,7 +168,8 @@ HttpResponse finish_parts(JobService& service, RouteRequest& request) {
                         .digest = parse_digest_parameter(request, "digest"),
                         .symbol_hash = request.query["symbol_hash"],
                         .is_legacy_client = request.query.contains("upload_id"),
-                        .result_digest = parse_digest_parameter(request, "result_digest")};
+                        .result_digest = parse_digest_parameter(request, "result_digest"),
+                        .is_current_client = parse_flag(request, "current_client")};
   if (parse_flag(request, "submission")) {
     options.submission = {parse_flag(request, "has_job_id"),
                           parse_digest_parameter(request, "expect_input_digest"),

@@ -1,6 +1,7 @@
 #include "job/records/input_marks.h"
 
 #include "job/records/job_lifecycle.h"
+#include "job/records/symbol_store.h"
 
 namespace dfamin {
 
@@ -13,6 +14,14 @@ void write_refusal(EtcdClient& etcd, Job job, const Refusal& refusal, DigestAmbi
   if (ambiguity == DigestAmbiguity::kTables) operations.push_back(make_put(keys.refused_tables, value));
   if (ambiguity == DigestAmbiguity::kCollision) operations.push_back(make_put(keys.ambiguous_digest, value));
   write_refusal_keys(etcd, job, std::move(operations));
+}
+
+void mark_refused_symbols(EtcdClient& etcd, Job& job, const std::string& symbol_hash) {
+  if (job.record.state != JobState::kUploading || symbol_hash.empty() || symbol_hash != job.symbol_hash)
+    return;
+  SymbolOrigin origin = read_symbol_origin(etcd, job);
+  if (origin.is_of_current_client || std::exchange(origin.may_be_refused, true)) return;
+  write_refusal_keys(etcd, job, {make_symbol_hash_update(JobKeys(job.name), symbol_hash, origin)});
 }
 
 void record_reported_refusal(EtcdClient& etcd, const std::string& name, JobId job_id,

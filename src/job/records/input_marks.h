@@ -16,6 +16,10 @@ enum class DigestAmbiguity : std::uint8_t {
 void write_refusal(EtcdClient& etcd, Job job, const Refusal& refusal,
                    DigestAmbiguity ambiguity = DigestAmbiguity::kNone);
 
+/// For a refused submission that has named `symbol_hash`. A client before 0.6.0 adds its names and tables
+/// first, just as for an upload. So if they are of such a client, this sets SymbolOrigin::may_be_refused.
+void mark_refused_symbols(EtcdClient& etcd, Job& job, const std::string& symbol_hash);
+
 /// Implements JobService::record_refusal.
 void record_reported_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal);
 

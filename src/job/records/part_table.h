@@ -26,7 +26,8 @@ struct PartRecord {
   std::uint64_t extra_patch_count = 0;  ///< See estimate_extra_patch_count. Likewise.
   /// Of a shard file. Its `patch_count` is that of its records, and its `run_count` that of its entries.
   IdSketch ids;
-  std::string result_digest;  ///< FinishOptions::result_digest in hexadecimal, or empty.
+  std::string result_digest;          ///< FinishOptions::result_digest in hexadecimal, or empty.
+  bool is_of_current_client = false;  ///< If not, it may be a .dfz part, although it has no `result_digest`.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_state, end_state, piece_count,
@@ -34,7 +35,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRange, segment, offset, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
                                                 is_hashed, digest, hash, members, member_list, run_count,
-                                                extra_patch_count, ids, result_digest)
+                                                extra_patch_count, ids, result_digest, is_of_current_client)
 
 /// In ascending order, and without their `members`.
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name);

@@ -7,6 +7,9 @@
 
 namespace dfamin {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SymbolOrigin, is_whole_input, is_of_current_client,
+                                                may_be_refused)
+
 void validate_job_symbols(const JobSymbols& symbols) {
   constexpr std::size_t kHashLength = 64;
   if (symbols.hash.size() != kHashLength ||
@@ -24,15 +27,17 @@ Operation make_symbol_content_update(const JobKeys& keys, const std::string& has
   return make_put(keys.symbol_content_prefix + hash, encode_record({{"segment", segment}}));
 }
 
-Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash, bool is_whole_input) {
-  return make_put(keys.symbol_hash, encode_record({{"hash", hash}, {"is_whole_input", is_whole_input}}));
+Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash, const SymbolOrigin& origin) {
+  nlohmann::json fields = origin;
+  fields["hash"] = hash;
+  return make_put(keys.symbol_hash, encode_record(fields));
 }
 
 std::string decode_symbol_hash(const KeyValue& entry) { return decode_record(entry.value).at("hash"); }
 
-bool has_symbols_of_whole_input(EtcdClient& etcd, const Job& job) {
+SymbolOrigin read_symbol_origin(EtcdClient& etcd, const Job& job) {
   const std::optional<KeyValue> entry = etcd.get_key(JobKeys(job.name).symbol_hash);
-  return entry && decode_record(entry->value).value("is_whole_input", true);
+  return entry ? decode_record(entry->value).get<SymbolOrigin>() : SymbolOrigin{.is_whole_input = false};
 }
 
 bool has_stored_symbols(EtcdClient& etcd, const Job& job, const std::string& hash) {
@@ -63,10 +68,12 @@ JobSymbols read_job_symbols(EtcdClient& etcd, SegmentStore& store, const Job& jo
 }
 
 SegmentRef read_symbol_segment(EtcdClient& etcd, const std::string& name) {
-  const JobKeys keys(name);
-  const std::optional<KeyValue> hash = etcd.get_key(keys.symbol_hash);
-  const auto content =
-      hash ? etcd.get_key(keys.symbol_content_prefix + decode_symbol_hash(*hash)) : std::nullopt;
+  const std::optional<KeyValue> hash = etcd.get_key(JobKeys(name).symbol_hash);
+  return read_symbol_segment(etcd, name, hash ? decode_symbol_hash(*hash) : "");
+}
+
+SegmentRef read_symbol_segment(EtcdClient& etcd, const std::string& name, const std::string& hash) {
+  const auto content = hash.empty() ? std::nullopt : etcd.get_key(JobKeys(name).symbol_content_prefix + hash);
   return content ? decode_record(content->value).value("segment", SegmentRef()) : SegmentRef();
 }
 

@@ -15,12 +15,19 @@ SegmentRef write_symbol_segment(SegmentStore& store, const JobSymbols& symbols);
 /// Records `segment` as that of the names with `hash`.
 Operation make_symbol_content_update(const JobKeys& keys, const std::string& hash, const SegmentRef& segment);
 
-/// Gives the job the names with `hash`. `is_whole_input` says that they come with all its states.
-Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash, bool is_whole_input);
+/// How a job has got its names. The defaults are for those that a release before 0.6.0 recorded.
+struct SymbolOrigin {
+  bool is_whole_input = true;         ///< They came with all its states.
+  bool is_of_current_client = false;  ///< See FinishOptions::is_current_client.
+  bool may_be_refused = false;        ///< They may have come with a submission that was then refused.
+};
+
+/// Gives the job the names with `hash`.
+Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash, const SymbolOrigin& origin);
 std::string decode_symbol_hash(const KeyValue& entry);
 
-/// Returns `is_whole_input` of the job's names. True if a release before 0.6.0 recorded them.
-bool has_symbols_of_whole_input(EtcdClient& etcd, const Job& job);
+/// Has no flag set if `job` has no names.
+SymbolOrigin read_symbol_origin(EtcdClient& etcd, const Job& job);
 
 /// Whether names with `hash` were stored for `job`, which need not have got them.
 bool has_stored_symbols(EtcdClient& etcd, const Job& job, const std::string& hash);
@@ -33,5 +40,7 @@ JobSymbols read_job_symbols(EtcdClient& etcd, SegmentStore& store, const Job& jo
 
 /// Returns the segment of the job's names, which has the size 0 if there is none.
 SegmentRef read_symbol_segment(EtcdClient& etcd, const std::string& name);
+/// Likewise for the names with `hash`, which the job need not have got.
+SegmentRef read_symbol_segment(EtcdClient& etcd, const std::string& name, const std::string& hash);
 
 }  // namespace dfamin

@@ -194,8 +194,10 @@ PartCheckResult check_part_headers(const UploadContext& context, Job job, const 
       result.is_stored.resize(check.parts.size(), true);
     } else if (!check.parts.empty()) {
       require_equal_header(node, job, stored.first_part, check.parts[0]);
-      const std::set<StateNumber> unreadable_parts =
-          find_unreadable_parts(*context.stores.open_store(job, Retention::kInput), stored.records);
+      const auto store = context.stores.open_store(job, Retention::kInput);
+      const std::set<StateNumber> unreadable_parts = find_unreadable_parts(*store, stored.records);
+      result.has_unreadable_symbols =
+          probe_symbols(node.etcd, *store, job, job.symbol_hash) != Readability::kReadable;
       for (const PartRange& part : check.parts) {
         const PartRecord* record = part.row_count > 0 ? stored.find_overlap(part) : nullptr;
         if (record != nullptr && !lacks_members(*record) && !has_member(*record, part))
@@ -251,7 +253,7 @@ bool check_symbol_names(const NodeContext& node, const Job& job, const PartList&
   if (options.symbol_hash.empty()) {
     // Names that came with some of the parts may have come after this very upload.
     const bool expects_no_names = options.submission && options.submission->symbol_hash.value_or("").empty();
-    if (!is_exact || !(expects_no_names || has_symbols_of_whole_input(node.etcd, job))) return false;
+    if (!is_exact || !(expects_no_names || read_symbol_origin(node.etcd, job).is_whole_input)) return false;
   } else if (job.symbol_hash.empty()) {
     const bool is_uploading = job.record.state == JobState::kUploading;
     if (!job.record.records_symbol_names || (is_uploading && (has_new_parts || !is_exact))) return true;

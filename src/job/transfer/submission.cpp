@@ -42,17 +42,6 @@ ResourceEstimate add_pending_results(ResourceEstimate estimate, const JobSnapsho
   return estimate;
 }
 
-Dataset read_readable_segments(JobStore& store, std::span<const PartRecord> parts) {
-  Dataset segments;
-  const Readability readability = probe_parts(store, parts, segments);
-  if (readability == Readability::kLost)
-    throw JobRefusedError("some of the input is lost, because too many disks failed; repeat the upload");
-  if (readability != Readability::kReadable)
-    throw UnavailableError(
-        "some of the input is unreadable without nodes that are down; start them, or repeat the upload");
-  return segments;
-}
-
 /// For shard files, the statistics are a guess of the rows that they stand for.
 InputStatistics collect_statistics(std::span<const PartRecord> parts, const Dataset& segments,
                                    std::uint64_t input_bytes) {
@@ -72,13 +61,16 @@ InputStatistics collect_statistics(std::span<const PartRecord> parts, const Data
                                  input_bytes, ids.estimate_count()});
 }
 
-JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
-                           const std::shared_ptr<JobStore>& store, std::span<const PartRecord> parts,
+JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores,
+                           const Job& job, std::span<const PartRecord> parts, const std::string& symbol_hash,
                            IdWidth min_id_width) {
   const auto view = node.membership.get_view();
   if (!view->is_healthy(node.config.address.id))
     throw UnavailableError("this node has not joined the cluster");
-  InputManifest input{{parts[0].range.shape, read_readable_segments(*store, parts)}};
+  const auto store = stores.open_store(job, Retention::kInput);
+  InputManifest input{{parts[0].range.shape}};
+  require_readable_upload(probe_parts(*store, parts, input.automaton.rows), "some of the input");
+  require_readable_symbols(node.etcd, *store, job, symbol_hash);
   for (const PartRecord& part : parts) input.checksum += part.checksum;
   JobSpecification specification{.shape = input.automaton.shape, .input_checksum = input.checksum};
   for (const DatasetSegment& segment : input.automaton.rows)
@@ -117,11 +109,12 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
     const bool adopts_tables = job.record.requires_job_id && options.get_input().has_job_id &&
                                job.symbol_hash.empty() && !symbol_hash.value_or("").empty() &&
                                has_stored_symbols(node.etcd, job, *symbol_hash);
-    if (!adopts_tables) require_job_symbols(job, symbol_hash);
+    if (!adopts_tables) require_job_symbols(node.etcd, job, symbol_hash);
+    if (!options.expected_input_digest) require_single_result(job, parts);
     JobRecord record = job.record;
     record.state = JobState::kQueued;
-    record.specification =
-        admit_job(node, poller, stores.open_store(job, Retention::kInput), parts, options.min_id_width);
+    record.specification = admit_job(node, poller, stores, job, parts,
+                                     adopts_tables ? *symbol_hash : job.symbol_hash, options.min_id_width);
     record.specification.input_digest = input_digest;
     record.specification.has_input_digest = true;
     record.specification.has_metadata_segments =
@@ -135,7 +128,7 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
     JobUpdate update{.record = record, .operations = {make_delete_prefix(keys.receipt_prefix)}};
     if (job.has_unconfirmed_upload) update.operations.push_back(keys.make_confirmation());
     if (adopts_tables)
-      update.operations.push_back(make_symbol_hash_update(keys, *symbol_hash, /*is_whole_input=*/false));
+      update.operations.push_back(make_symbol_hash_update(keys, *symbol_hash, {.is_whole_input = false}));
     // Unlike its parts, a job's names can still change: from none to some.
     if (job.symbol_hash.empty()) update.conditions.push_back(compare_create_revision(keys.symbol_hash, 0));
     if (update_job(node.etcd, job, std::move(update)) == UpdateOutcome::kApplied) {
@@ -152,15 +145,15 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
     compute_input_digest(node, job, parts, options.expected_input_digest);
   }
-  require_job_symbols(job, symbol_hash);
+  require_job_symbols(node.etcd, job, symbol_hash);
   confirm_input(node.etcd, job);
 }
 
 }  // namespace
 
 void require_admission(const NodeContext& node, StatusPoller& poller, RequestStores& stores, const Job& job,
-                       std::span<const PartRecord> parts) {
-  admit_job(node, poller, stores.open_store(job, Retention::kInput), parts, IdWidth::k32);
+                       std::span<const PartRecord> parts, const std::string& symbol_hash) {
+  admit_job(node, poller, stores, job, parts, symbol_hash, IdWidth::k32);
 }
 
 Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, Job job,
@@ -171,6 +164,7 @@ Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& store
   try {
     seal_identified_input(node, poller, stores, job, options);
   } catch (const InvalidInputError& error) {
+    if (options.expected_symbol_hash) mark_refused_symbols(node.etcd, job, *options.expected_symbol_hash);
     record_refusal(error);
     throw;
   } catch (const JobRefusedError& error) {

@@ -9,7 +9,7 @@ namespace dfamin {
 
 /// Throws as seal_job if `job` with `parts` is unreadable, or does not fit the cluster. Changes no job.
 void require_admission(const NodeContext& node, StatusPoller& poller, RequestStores& stores, const Job& job,
-                       std::span<const PartRecord> parts);
+                       std::span<const PartRecord> parts, const std::string& symbol_hash);
 
 /// Queues `job` if its parts cover all states, are the input that `options` identify and are readable, and it
 /// fits the cluster. Returns an already sealed job of that input as is. Records a refusal in the job's

@@ -6,6 +6,7 @@
 #include "api/job_service.h"
 #include "automaton/digest.h"
 #include "job/records/job_table.h"
+#include "job/records/symbol_store.h"
 #include "job/transfer/input_identity.h"
 #include "job/transfer/upload_coordinator.h"
 
@@ -26,9 +27,30 @@ std::optional<std::string> identify_input(const Job& job, const SubmittedInput& 
                                           : "the submission does not identify its own");
 }
 
-void require_job_symbols(const Job& job, const std::optional<std::string>& expected_hash) {
-  if (expected_hash)
+void require_job_symbols(EtcdClient& etcd, const Job& job, const std::optional<std::string>& expected_hash) {
+  if (expected_hash) {
     require_symbol_hash(job.name, job.symbol_hash, job.record.records_symbol_names, *expected_hash);
+  } else if (job.record.state == JobState::kUploading && job.record.may_have_refusals &&
+             read_symbol_origin(etcd, job).may_be_refused) {
+    throw InvalidInputError(
+        fmt::format("job {} may have got its symbol names or tables from a refused submit of a client before "
+                    "release 0.6.0; pass them to submit if they are right, or create the job again",
+                    job.name));
+  }
+}
+
+void require_single_result(const Job& job, std::span<const PartRecord> parts) {
+  const auto compact_part =
+      std::ranges::find_if(parts, [](const PartRecord& part) { return !part.result_digest.empty(); });
+  const auto old_part = std::ranges::find(parts, false, &PartRecord::is_of_current_client);
+  if (compact_part == parts.end() || old_part == parts.end()) return;
+  // A footer with 0 names no result.
+  const std::uint64_t result_digest = parse_digest(compact_part->result_digest);
+  if (result_digest == 0 || result_digest == sum_input_digest(parts)) return;
+  throw InvalidInputError(
+      fmt::format("job {} may have .dfz parts of different results, because a client before release 0.6.0 "
+                  "uploaded the part at state {}; confirm the input with --expect-input-digest",
+                  job.name, old_part->range.first_state));
 }
 
 std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std::span<PartRecord> parts,
@@ -68,8 +90,12 @@ std::vector<PartRecord> check_submitted_parts(const NodeContext& node, Job job,
     if (std::ranges::adjacent_find(parts, is_conflict) != parts.end()) throw JobChangedError();
     require_covering_parts(node.etcd, job, parts);
   }
-  if (input.digest) compute_input_digest(node, job, parts, input.digest);
-  require_job_symbols(job, expected_hash);
+  if (input.digest) {
+    compute_input_digest(node, job, parts, input.digest);
+  } else {
+    require_single_result(job, parts);
+  }
+  require_job_symbols(node.etcd, job, expected_hash);
   return parts;
 } catch (const JobConflictError& error) {
   // The client takes a conflict for recorded, and reports any other refusal as the job's reason.

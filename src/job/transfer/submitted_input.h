@@ -13,7 +13,11 @@ std::optional<std::string> identify_input(const Job& job, const SubmittedInput& 
                                           const std::optional<std::string>& legacy_hash = {});
 
 /// `expected_hash` comes from identify_input.
-void require_job_symbols(const Job& job, const std::optional<std::string>& expected_hash);
+void require_job_symbols(EtcdClient& etcd, const Job& job, const std::optional<std::string>& expected_hash);
+
+/// For a submission without a digest. A client before 0.6.0 does not say which result its .dfz parts are of.
+/// So beside other .dfz parts, they pass only if all `parts`, which are hashed, add up to that result.
+void require_single_result(const Job& job, std::span<const PartRecord> parts);
 
 /// Requires that `parts` cover all states. Compares their digest with `expected_digest`.
 std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std::span<PartRecord> parts,

@@ -1,5 +1,10 @@
 #include "job/transfer/unreadable_parts.h"
 
+#include <fmt/core.h>
+
+#include "api/job_service.h"
+#include "job/records/symbol_store.h"
+
 namespace dfamin {
 namespace {
 
@@ -56,6 +61,26 @@ Readability probe_parts(JobStore& store, std::span<const PartRecord> parts, Data
   references.resize(segments.size());
   std::ranges::transform(segments, references.begin(), &DatasetSegment::segment);
   return store.probe_segments(references);
+}
+
+Readability probe_symbols(EtcdClient& etcd, JobStore& store, const Job& job, const std::string& symbol_hash) {
+  const SegmentRef segment = read_symbol_segment(etcd, job.name, symbol_hash);
+  return segment.size == 0 ? Readability::kReadable : store.probe_segments({&segment, 1});
+}
+
+void require_readable_upload(Readability readability, std::string_view subject) {
+  if (readability == Readability::kLost)
+    throw JobRefusedError(
+        fmt::format("{} is lost with a removed node or failed disks; repeat the upload", subject));
+  if (readability != Readability::kReadable)
+    throw UnavailableError(fmt::format(
+        "{} is unreadable without nodes that are down; start them, or repeat the upload", subject));
+}
+
+void require_readable_symbols(EtcdClient& etcd, JobStore& store, const Job& job,
+                              const std::string& symbol_hash) {
+  require_readable_upload(probe_symbols(etcd, store, job, symbol_hash),
+                          "the copy of the symbol names and tables");
 }
 
 }  // namespace dfamin

@@ -22,4 +22,15 @@ std::set<StateNumber> find_unreadable_parts(JobStore& store, std::span<const Par
 /// read_part_segments does, if the manifests are readable.
 Readability probe_parts(JobStore& store, std::span<const PartRecord> parts, Dataset& segments);
 
+/// Returns the readability of the names and tables with `symbol_hash`, which may be empty.
+Readability probe_symbols(EtcdClient& etcd, JobStore& store, const Job& job, const std::string& symbol_hash);
+
+/// For uploaded data that a repeated upload replaces. Throws JobRefusedError if it is lost, and
+/// UnavailableError if it is unreachable. The messages begin with `subject`.
+void require_readable_upload(Readability readability, std::string_view subject);
+
+/// Applies require_readable_upload to the result of probe_symbols.
+void require_readable_symbols(EtcdClient& etcd, JobStore& store, const Job& job,
+                              const std::string& symbol_hash);
+
 }  // namespace dfamin

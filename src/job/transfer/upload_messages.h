@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "job/records/part_table.h"
+#include "job/records/symbol_store.h"
 
 namespace dfamin {
 
@@ -29,13 +30,14 @@ struct AddReceipt {
 struct AddSymbols {
   std::string hash;
   SegmentRef segment;
+  bool is_replacement = false;  ///< Of an unreadable segment. Otherwise the first one stays.
 };
 
 /// Adds all or nothing. Also without parts, kDone proves that the job's record was current.
 struct AddParts {
   std::vector<PartRecord> parts;  ///< At most kMaxCheckedPartCount disjoint ones of one shape.
   std::string symbol_hash;        ///< Unless it is empty, the job gets these names, or must have them.
-  bool is_whole_input = false;    ///< See make_symbol_hash_update.
+  SymbolOrigin symbol_origin;
 };
 
 /// Gives a stored part other segments with the same rows.

@@ -14,6 +14,7 @@
 #include "job/transfer/segment_validation.h"
 #include "job/transfer/submission.h"
 #include "job/transfer/submitted_input.h"
+#include "job/transfer/unreadable_parts.h"
 #include "storage/stripe.h"
 
 namespace dfamin {
@@ -196,9 +197,11 @@ void UploadService::store_symbols(const std::string& name, JobId job_id, const J
   serve_upload(name, job_id, [&](const std::optional<Job>& mirrored) {
     const Job job = mirrored ? *mirrored : read_active_job(node_.etcd, name, job_id);
     if (!job.record.records_symbol_names && symbols.has_tables()) reject_tables_of_old_job(name);
-    if (coordinator_.run_action(job, FindParts{.symbol_hash = symbols.hash}).has_symbols) return;
-    const SegmentRef segment = write_symbol_segment(*stores_.open_store(job, Retention::kResult), symbols);
-    coordinator_.run_action(job, AddSymbols{symbols.hash, segment});
+    const auto store = stores_.open_store(job, Retention::kResult);
+    const bool is_stored = coordinator_.run_action(job, FindParts{.symbol_hash = symbols.hash}).has_symbols;
+    if (is_stored && probe_symbols(node_.etcd, *store, job, symbols.hash) == Readability::kReadable) return;
+    coordinator_.run_action(
+        job, AddSymbols{symbols.hash, write_symbol_segment(*store, symbols), /*is_replacement=*/is_stored});
   });
 }
 
@@ -254,20 +257,16 @@ void UploadService::assemble_records(const Job& job, const PartList& parts, Reco
   }
   write_members(*store, new_records);
   for (auto& [record, write] : writes) record->manifest = write.get();
-  // A removal cannot wait for a segment whose receipt only the client has. With several stripes, a receipt
-  // can also come from a minority that was cut off before it had sent the last fragments.
+  if (needs_upload_probe())
+    require_readable_upload(store->probe_segments(references), "a segment of this upload");
+}
+
+bool UploadService::needs_upload_probe() const {
+  // A removal cannot wait for a segment that the job does not have yet. With several stripes, a segment can
+  // also come from a minority that was cut off before it had sent the last fragments.
   const auto view = node_.membership.get_view();
-  if (view->nodes.size() <= storage::kMaxStripeWidth &&
-      std::ranges::none_of(view->nodes, [](const auto& node) { return node.second.removed; }))
-    return;
-  const Readability readability = store->probe_segments(references);
-  if (readability == Readability::kLost)
-    throw JobRefusedError(
-        "segments of this upload were lost with a removed node or failed disks; repeat the upload");
-  if (readability != Readability::kReadable)
-    throw UnavailableError(
-        "segments of this upload are unreadable without nodes that are down; start them, or repeat the "
-        "upload");
+  return view->nodes.size() > storage::kMaxStripeWidth ||
+         std::ranges::any_of(view->nodes, [](const auto& node) { return node.second.removed; });
 }
 
 void UploadService::record_parts(Job& job, const PartList& parts, const FinishOptions& options,
@@ -281,6 +280,9 @@ void UploadService::record_parts(Job& job, const PartList& parts, const FinishOp
   if (only_compares || (is_sealed && !adds_names && selected.parts.empty())) return;
   if (adds_names && !coordinator_.run_action(job, FindParts{.symbol_hash = options.symbol_hash}).has_symbols)
     require_stored_symbols(node_.etcd, job, options.symbol_hash);
+  if (!options.symbol_hash.empty() && (adds_names || !is_sealed) && needs_upload_probe())
+    require_readable_symbols(node_.etcd, *stores_.open_store(job, Retention::kResult), job,
+                             options.symbol_hash);
   assemble_records(job, selected.parts, records);
   assemble_records(job, selected.replacements, records);
   for (const FinishedPart* part : selected.replacements)
@@ -289,16 +291,19 @@ void UploadService::record_parts(Job& job, const PartList& parts, const FinishOp
   for (const FinishedPart* part : selected.parts) {
     new_records.push_back(records.at(part->range.first_state));
     if (options.result_digest) new_records.back().result_digest = format_digest(*options.result_digest);
+    new_records.back().is_of_current_client = options.is_current_client;
   }
   if (options.submission && (adds_names || !new_records.empty())) {
     const std::vector<PartRecord> all_parts = check_submitted_parts(
         node_, job, new_records, adds_names ? options.symbol_hash : job.symbol_hash, *options.submission);
     // Rows alone may wait for more capacity, which spares most submissions a second poll of all nodes.
-    if (adds_names && !is_sealed) require_admission(node_, poller_, stores_, job, all_parts);
+    if (adds_names && !is_sealed)
+      require_admission(node_, poller_, stores_, job, all_parts, options.symbol_hash);
   }
   auto record = new_records.begin();
   do {
-    AddParts addition{.symbol_hash = options.symbol_hash, .is_whole_input = is_whole_input(parts)};
+    AddParts addition{.symbol_hash = options.symbol_hash,
+                      .symbol_origin = {is_whole_input(parts), options.is_current_client}};
     for (; record != new_records.end() && addition.parts.size() < kMaxCheckedPartCount; ++record)
       addition.parts.push_back(std::move(*record));
     coordinator_.run_action(job, std::move(addition));

@@ -112,7 +112,7 @@ void UploadTable::add_receipt(AddReceipt addition) {
 }
 
 void UploadTable::add_symbols(const AddSymbols& symbols, WriteBudget& budget) {
-  if (has_symbols(symbols.hash)) return;
+  if (has_symbols(symbols.hash) && !symbols.is_replacement) return;
   added_symbol_hashes_.insert(symbols.hash);
   add_write(make_symbol_content_update(keys_, symbols.hash, symbols.segment), budget);
 }
@@ -130,7 +130,7 @@ UploadOutcome UploadTable::add_parts(AddParts addition, WriteBudget& budget) {
 
   if (changes_names) {
     job_.symbol_hash = addition.symbol_hash;
-    add_write(make_symbol_hash_update(keys_, job_.symbol_hash, addition.is_whole_input), budget);
+    add_write(make_symbol_hash_update(keys_, job_.symbol_hash, addition.symbol_origin), budget);
   }
   for (PartRecord& part : addition.parts) {
     const PartRange range = part.range;
@@ -149,6 +149,7 @@ UploadOutcome UploadTable::replace_part(PartRecord part, WriteBudget& budget) {
   if (stored == parts_.end() || stored->second.range != part.range || stored->second.hash != part.hash)
     return UploadOutcome::kConflict;
   part.result_digest = stored->second.result_digest;
+  part.is_of_current_client = stored->second.is_of_current_client;
   add_write(make_put(keys_.get_part_key(stored->first), encode_record(part)), budget);
   stored->second = std::move(part);
   write_activity(budget);

@@ -52,7 +52,9 @@ class Job:
     def has_other_tables(self, command):
         is_exact = command.is_whole and not self.is_created
         if command.tables is None:
-            states_no_tables = command.verb == "submit" and command.digest_tables is None
+            if command.digest_tables:  # It stands for the omitted tables. See has_digest.
+                return False
+            states_no_tables = command.verb == "submit"
             return bool(self.tables) and is_exact and (self.has_tables_of_whole_input or states_no_tables)
         if self.tables is None:
             return self.is_sealed or is_exact and len(self.files) == 2

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from support.api_requests import list_first_states, post_json
+from support.cluster_steps import erase_fragments
 from support.earlier_releases import run_old_client
 from support.job_steps import create_job
 from support.known_issues import KnownIssueError, require_promise
@@ -26,6 +27,8 @@ def write_inputs(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_table(Path("input.dfa"), [(0, 1, 0, 0, 0), (1, 1, 1, 1, 0)])
     Path("input.shard").write_bytes(encode_shard(Records(2, 0, 1, [(1, 7)], [(0, 0, 1)])))
+    for index, records in enumerate([Records(2, 0, 1, [(1, 7)]), Records(2, 0, 1, [], [(0, 0, 1)])]):
+        Path(f"{index}.shard").write_bytes(encode_shard(records, index, 2))
     for name, content in {"labels.csv": "label,rule_id\n1,2044\n", "stale-labels.csv": "label,rule_id\n1,7\n",
                           "classes.csv": "byte,symbol\n97,0\n98,1\n",
                           "stale-classes.csv": "byte,symbol\n97,1\n98,0\n"}.items():
@@ -118,8 +121,6 @@ def test_refused_submit_stores_no_byte_classes(cluster, job_name, release):
 
 @pytest.mark.parametrize("cause", ["digest", "coverage"])
 def test_refused_submit_stores_none_of_its_inputs(cluster, job_name, cause):
-    for index, records in enumerate([Records(2, 0, 1, [(1, 7)]), Records(2, 0, 1, [], [(0, 0, 1)])]):
-        Path(f"{index}.shard").write_bytes(encode_shard(records, index, 2))
     job = [job_name, *create_job(cluster, job_name)]
     if cause == "digest":
         cluster.run("upload", *job, "0.shard")
@@ -128,6 +129,38 @@ def test_refused_submit_stores_none_of_its_inputs(cluster, job_name, cause):
     assert list_first_states(cluster, job_name) == before and cluster.run_json("status", job_name)["reason"]
     cluster.run("submit", *job, "0.shard", "1.shard", *CLASSES, "--wait")
     assert download_classes(cluster, *job) == Path("classes.csv").read_text()
+
+
+def test_tables_of_a_refused_submit_of_release_0_5_0_must_be_named(cluster, job_name):
+    job = [job_name, *create_job(cluster, job_name)]
+    run_old_client(cluster, "submit", *job, "1.shard", *CLASSES, exit_code=2, release="0.5.0")
+    assert "refused submit" in cluster.run("submit", *job, "0.shard", exit_code=2).stderr
+    assert list_first_states(cluster, job_name) == [1]
+    process = run_old_client(cluster, "submit", *job, "0.shard", exit_code=2, release="0.5.0")
+    assert "refused submit" in process.stderr
+    for options in (CLASSES, []):
+        run_old_client(cluster, "submit", *job, *options, "--wait", release="0.5.0")
+
+
+def test_tables_of_an_upload_of_release_0_5_0_need_not_be_named(cluster, job_name):
+    job = [job_name, *create_job(cluster, job_name)]
+    for exit_code, command in [(0, ["upload", "1.shard", *CLASSES]), (2, ["submit"]),
+                               (0, ["submit", "0.shard", "--wait"])]:
+        run_old_client(cluster, command[0], *job, *command[1:], exit_code=exit_code, release="0.5.0")
+    assert download_classes(cluster, *job) == Path("classes.csv").read_text()
+
+
+def test_cluster_of_release_0_5_0_gets_no_tables_of_a_submit_that_it_may_refuse():
+    with run_old_cluster("0.5.0") as cluster:
+        job = ["job", *create_job(cluster, "job")]
+        stale_submit = ["submit", *job, "1.shard", *STALE_CLASSES]
+        assert "finish the upgrade" in cluster.run(*stale_submit, exit_code=2).stderr
+        cluster.run("upload", *job, "0.shard")
+        assert "finish the upgrade" in cluster.run(*stale_submit, *WRONG_DIGEST, exit_code=2).stderr
+        cluster.run("submit", *job, "1.shard", *CLASSES, "--wait")
+        digest = make_full_digest_option(cluster, "0.shard", "1.shard", *CLASSES)
+        cluster.run("submit", *job, "0.shard", "1.shard", *digest)
+        assert download_classes(cluster, *job) == Path("classes.csv").read_text()
 
 
 def test_submit_that_does_not_fit_stores_no_tables(dfamin, start_small_cluster):
@@ -140,14 +173,66 @@ def test_submit_that_does_not_fit_stores_no_tables(dfamin, start_small_cluster):
         assert "does not fit" in status["reason"] and status["finished_state_count"] == 0
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True)
+def write_labeled_parts(directory):
+    """Their states have the labels 1 and 2, of which labels.csv lacks the second."""
+    return write_parts(directory, [encode_part(b"DFATABLE", [state + 1, 1], first_state=state, row_count=1)
+                                   for state in (0, 1)])
+
+
 def test_label_table_is_checked_against_the_parts_of_other_uploads(cluster, job_name, tmp_path):
-    contents = [encode_part(b"DFATABLE", [state + 1, 1], first_state=state, row_count=1) for state in (0, 1)]
-    first, second = write_parts(tmp_path, contents)
+    first, second = write_labeled_parts(tmp_path)
     job = [job_name, *create_job(cluster, job_name)]
     cluster.run("upload", *job, first, *LABELS)
-    process = cluster.run("submit", *job, second, exit_code=None)
+    for command in ("upload", "submit"):
+        assert "lacks label 2 of state 1" in cluster.run(command, *job, second, exit_code=2).stderr
+    assert list_first_states(cluster, job_name) == [0]
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True)
+def test_label_table_is_checked_against_the_parts_of_earlier_uploads(cluster, job_name, tmp_path):
+    first, second = write_labeled_parts(tmp_path)
+    job = [job_name, *create_job(cluster, job_name)]
+    cluster.run("upload", *job, second)
+    process = cluster.run("submit", *job, first, *LABELS, exit_code=None)
     require_promise(process.returncode == 2, "the job is accepted, although its label table lacks label 2")
+
+
+def test_result_stays_usable_if_a_later_label_table_lacks_a_label(cluster, job_name, tmp_path):
+    first, second = write_labeled_parts(tmp_path)
+    job = [job_name, *create_job(cluster, job_name)]
+    for arguments in ([second], [first, *LABELS], [second]):
+        cluster.run("upload", *job, *arguments)
+    cluster.run("submit", *job, "--wait")
+    assert "lacks label 2" in cluster.run("download", *job, "-o", "result.dfz", exit_code=2).stderr
+    cluster.run("download", *job, "-o", "result.dfa")
+    cluster.run("convert", "result.dfa", "-o", "result.dfz",
+                "--label-table", write_text(Path("all.csv"), "1,7\n2,8\n"),
+                "--byte-classes", write_text(Path("a.csv"), "97,0\n"))
+    report = cluster.run_json("run", "result.dfz", write_text(Path("payload"), "a"))
+    assert report["payloads"][0]["rule_ids"] == [7, 8]
+
+
+@pytest.mark.parametrize(("upload", "tables"), [(["input.dfa", *CLASSES], CLASSES),
+                                                (["abcd.att"], ["--symbol-table", "abcd.table"])],
+                         ids=["tables", "names"])
+def test_repeated_upload_replaces_lost_tables(start_cluster, upload, tables):
+    cluster = start_cluster(1)
+    cluster.run("convert", upload[0], "-o", "rows.dfa")
+    job = ["job", *create_job(cluster, "job")]
+    cluster.run("upload", *job, *upload)
+    erase_fragments(cluster)
+    cluster.run("upload", *job, "rows.dfa")
+    for options in ([], tables):
+        assert "names and tables is lost" in cluster.run("submit", *job, *options, exit_code=1).stderr
+    cluster.run("upload", *job, *upload)
+    cluster.run("submit", *job, *tables, "--wait")
+    cluster.run("download", *job, *make_full_digest_option(cluster, *upload), "-o", "result.dfa")
+
+
+def test_full_digest_stands_for_the_tables_that_a_whole_input_omits(cluster, job_name):
+    cluster.run("submit", job_name, "input.dfa", *CLASSES, "--wait")
+    cluster.run("submit", job_name, "input.dfa", *make_full_digest_option(cluster, "input.dfa", *CLASSES))
+    assert download_classes(cluster, job_name) == Path("classes.csv").read_text()
 
 
 def test_whole_upload_can_be_repeated_after_a_part_has_brought_tables(cluster, job_name, tmp_path):
@@ -249,8 +334,8 @@ def test_client_compares_the_tables_for_a_cluster_of_release_0_4_0():
         assert Path("result.csv").read_text() == Path("labels.csv").read_text()
 
 
-@pytest.mark.parametrize("writer", ["download", "generate"])
-def test_dfz_parts_of_two_automata_do_not_mix(cluster, job_name, writer):
+def write_dfz_parts(cluster, job_name, writer):
+    """Writes the halves of two automata as SEED-INDEX.dfz."""
     for seed in (1, 2):
         generation = ["generate", "ids", "--states", 5000, "--seed", seed]
         if writer == "download":
@@ -260,6 +345,11 @@ def test_dfz_parts_of_two_automata_do_not_mix(cluster, job_name, writer):
         for index in range(2):
             command = ["download", f"{job_name}-{seed}"] if writer == "download" else generation
             cluster.run(*command, "--part", f"{index}/2", "-o", f"{seed}-{index}.dfz")
+
+
+@pytest.mark.parametrize("writer", ["download", "generate"])
+def test_dfz_parts_of_two_automata_do_not_mix(cluster, job_name, writer):
+    write_dfz_parts(cluster, job_name, writer)
     assert "different results" in cluster.run("info", "1-0.dfz", "2-1.dfz", exit_code=2).stderr
 
     job = [job_name, *create_job(cluster, job_name)]
@@ -268,6 +358,18 @@ def test_dfz_parts_of_two_automata_do_not_mix(cluster, job_name, writer):
     assert "different results" in cluster.run("upload", *job, "2-1.dfz", exit_code=2).stderr
     assert list_first_states(cluster, job_name) == [0]
     cluster.run("submit", *job, "1-1.dfz", *cluster.make_digest_option("1-0.dfz", "1-1.dfz"), "--wait")
+
+
+def test_dfz_part_of_release_0_5_0_must_belong_to_the_result_of_the_others(cluster, job_name):
+    write_dfz_parts(cluster, job_name, "download")
+    for seed, exit_code in [(2, 2), (1, 0)]:
+        job = [job_name, *create_job(cluster, job_name)]
+        run_old_client(cluster, "upload", *job, f"{seed}-1.dfz", release="0.5.0")
+        cluster.run("submit", *job, "1-0.dfz", exit_code=exit_code)
+        assert list_first_states(cluster, job_name).count(0) == (exit_code == 0)
+        cluster.run("upload", *job, "1-0.dfz")
+        process = run_old_client(cluster, "submit", *job, "--wait", exit_code=exit_code, release="0.5.0")
+        assert ("different results" in process.stderr) == (exit_code == 2)
 
 
 @pytest.mark.parametrize("highest_number", [126, 256])
