@@ -39,6 +39,13 @@ std::optional<Claim> make_claim(const UploadSession& session) {
                session.is_stored ? RecordStage::kEnded : RecordStage::kUploading};
 }
 
+/// Whether `status` is of the sealed job that `accepted` shows.
+bool has_same_submission(const json& status, const json& accepted) {
+  return status.at("state") != "uploading" &&
+         std::ranges::all_of(std::array{"job_id", "input_digest", "priority"},
+                             [&](const char* field) { return status.at(field) == accepted.at(field); });
+}
+
 struct Outcome {
   std::optional<Claim> claim;
   std::exception_ptr refusal;  ///< An error that depends on the job's records.
@@ -119,7 +126,15 @@ class PublishedJobService : public JobService {
   }
 
   json submit_job(const std::string& name, const SubmitOptions& options) override {
-    return get_published_answer(name, [&] { return service_->submit_job(name, options); });
+    json accepted;
+    return get_published_answer(name, [&] {
+      // If the job has refused another input since the seal, it may refuse a repetition of the submission.
+      if (!accepted.is_null()) {
+        json status = service_->get_status(name);
+        if (has_same_submission(status, accepted)) return status;
+      }
+      return accepted = service_->submit_job(name, options);
+    });
   }
 
   json get_status(const std::string& name) override {

@@ -435,6 +435,18 @@ TEST_F(FaultResponseTest, LostCheckpointsGiveWayToThoseOfEarlierPhasesInOneNewAt
   EXPECT_EQ(job_.record.rejection_count, 1);
 }
 
+TEST_F(FaultResponseTest, LossThatRecursAfterAFallbackRestartsFromTheInput) {
+  using enum Phase;
+  for (const Phase phase : {kReachability, kRounds, kOutput}) commit_checkpoint(phase, 3);
+  for (const Phase expected_phase : {kOutput, kLoad, kOutput}) {
+    if (job_.progress.get_resume_checkpoint().phase == kLoad) commit_checkpoint(kOutput, 3);
+    commit_checkpoint(kVerification, 3);
+    repeat_fault(FaultKind::kLostSegment, 2);
+    job_.progress = decode_record(encode_record(job_.progress)).get<ProgressRecord>();
+    EXPECT_EQ(job_.progress.get_resume_checkpoint().phase, expected_phase);
+  }
+}
+
 TEST_F(FaultResponseTest, FaultThatIsDetectedAgainAfterAFailedWriteGetsTheSameResponse) {
   using enum FaultKind;
   for (const FaultKind kind :

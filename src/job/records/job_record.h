@@ -280,6 +280,7 @@ struct ProgressRecord {
   /// The last checkpoint of each earlier phase, in case a later one is lost. They may be of an earlier
   /// attempt with the same seed.
   std::vector<CheckpointRef> fallback_checkpoints;
+  bool has_fallen_back = false;          ///< The attempt began at one of them.
   std::uint32_t latest_save_number = 0;  ///< Of all committed checkpoints.
 
   // The remaining fields are for display only.
@@ -393,7 +394,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProgressRecord, checkpoint, comm
                                                 checkpoint_phase, fallback_checkpoints, current,
                                                 phase_seconds, blocks_by_round, usage, committed_at,
                                                 advanced_at, step, seconds_left, latest_save_number,
-                                                milestones)
+                                                milestones, has_fallen_back)
 
 /// Returns the JSON text of `fields` with a format version.
 std::string encode_record(nlohmann::json fields);

@@ -213,6 +213,8 @@ Job discard_lost_checkpoint(Job job) {
   const CheckpointRef lost = job.progress.get_resume_checkpoint();
   std::vector<CheckpointRef> fallbacks = job.progress.fallback_checkpoints;
   std::erase_if(fallbacks, [&](const CheckpointRef& fallback) { return fallback.segment == lost.segment; });
+  // A fallback can name a lost segment that only a later phase reads, and so pass it on to new checkpoints.
+  if (job.progress.has_fallen_back && job.progress.checkpoint.size != 0) fallbacks.clear();
   JobSpecification& input = job.record.specification;
   const bool is_grouped = input.has_shards() && !input.needs_grouping();
   if (is_grouped) {
@@ -222,6 +224,7 @@ Job discard_lost_checkpoint(Job job) {
   }
   if (job.progress.checkpoint.size != 0 || is_grouped) ++job.record.attempt;
   job.progress = job.progress.make_next_attempt();
+  job.progress.has_fallen_back = !fallbacks.empty();
   job.progress.fallback_checkpoints = std::move(fallbacks);
   job.record.correct_recoveries(lost.round, job.progress.get_resume_checkpoint().round);
   return job;

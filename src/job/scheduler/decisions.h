@@ -62,7 +62,8 @@ FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fa
                                double now, double unix_time);
 
 /// Returns `job` without the checkpoint from which it would resume. If that undoes commits, it is in a new
-/// attempt with the same seed. A job of shard files groups them again.
+/// attempt with the same seed. A job of shard files groups them again. An attempt that has committed after a
+/// fallback is followed by one from the input.
 Job discard_lost_checkpoint(Job job);
 
 /// The probes before an epoch. A node that did not answer has no report.

@@ -254,7 +254,7 @@ def draw_command(generator, job, table_names):
     return command
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(8))
 def test_commands_agree_with_the_model(cluster, job_name, tmp_path, monkeypatch, seed):
     monkeypatch.chdir(tmp_path)
     generator = random.Random(seed)

@@ -2,6 +2,7 @@
 
 import hashlib
 import struct
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -163,6 +164,17 @@ def test_cluster_of_release_0_5_0_gets_no_tables_of_a_submit_that_it_may_refuse(
         assert download_classes(cluster, *job) == Path("classes.csv").read_text()
 
 
+def test_submit_that_races_refused_uploads_succeeds_if_it_seals_the_job(cluster, job_name):
+    digest = cluster.make_digest_option("0.shard", "1.shard")
+    for name in (f"{job_name}-{trial}" for trial in range(12)):
+        cluster.run("upload", name, "0.shard", "1.shard")
+        commands = [["submit", name, *digest], *[["upload", name, "0.shard", *CLASSES]] * 3]
+        with ThreadPoolExecutor(len(commands)) as pool:
+            submission, *_ = pool.map(lambda command: cluster.run(*command, exit_code=None), commands)
+        is_sealed = cluster.run_json("status", name)["state"] != "uploading"
+        assert submission.returncode == (0 if is_sealed else 2), submission.stderr
+
+
 def test_submit_that_does_not_fit_stores_no_tables(dfamin, start_small_cluster):
     dfamin.run("generate", "random", "--states", 200_000, "-o", "large.dfa")
     estimate = dfamin.run_json("estimate", "large.dfa", "--nodes", 1, "--memory-mib", 1)
@@ -218,6 +230,7 @@ def test_result_stays_usable_if_a_later_label_table_lacks_a_label(cluster, job_n
 def test_repeated_upload_replaces_lost_tables(start_cluster, upload, tables):
     cluster = start_cluster(1)
     cluster.run("convert", upload[0], "-o", "rows.dfa")
+    Path("rows.dfa.syms").unlink(missing_ok=True)
     job = ["job", *create_job(cluster, "job")]
     cluster.run("upload", *job, *upload)
     erase_fragments(cluster)
@@ -251,6 +264,7 @@ def test_empty_part_brings_its_tables(cluster, job_name, tmp_path, is_created):
     job = [job_name, *(create_job(cluster, job_name) if is_created else [])]
     assert cluster.run_json("upload", *job, empty, *classes)["digest_share"] == "0" * 16
     cluster.run("upload", *job, whole)
+    cluster.run("submit", *job, *make_full_digest_option(cluster, whole, *classes), "--wait")
     cluster.run("submit", *job, *cluster.make_digest_option(whole), *classes * (not is_created), "--wait")
     assert download_classes(cluster, *job) == "byte,symbol\n97,0\n"
     cluster.run("upload", *job, empty, *classes)

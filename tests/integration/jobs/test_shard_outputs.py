@@ -7,7 +7,7 @@ import pytest
 import xxhash
 from support import local_cluster
 from support.earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
-from support.fragments import RESULT_RETENTION, list_fragments
+from support.fragments import RESULT_RETENTION, SCRATCH_RETENTION, list_fragments
 from support.job_steps import get_lowest_resumed_round
 from support.pause_points import JobPause
 from support.reference_shards import Records, encode_shard
@@ -57,6 +57,21 @@ def test_job_computes_any_lost_segment_again(start_cluster, shard, expected_outp
             fragments[index].flip_first_bit()
         cluster.run("wait", name)
         assert read_outputs(cluster, tmp_path, "download", name) == expected_outputs, index
+
+
+def test_job_computes_a_lost_segment_again_that_only_the_verifier_reads(start_cluster, tmp_path):
+    """The first scratch dataset has the search depths, which the checkpoint of the output phase names."""
+    cluster = start_cluster(1)
+    path = tmp_path / "input.dfa"
+    cluster.run("generate", "mixed", "--states", 100_000, "--symbols", 16, "--numbering", "hashed",
+                "-o", path)
+    with JobPause("job", phase="output", min_round=1, is_save=True) as pause:
+        cluster.run("submit", "job", path)
+        fragments = list_fragments(cluster, pause.wait_until_reached(cluster)["job_id"])
+        next(fragment for fragment in fragments if fragment.retention == SCRATCH_RETENTION).flip_first_bit()
+    status = cluster.run_json("wait", "job")
+    assert status["attempt"] > 1
+    assert status["digest"] == cluster.run_json("minimize", path, "-o", tmp_path / "expected.dfa")["digest"]
 
 
 def test_job_does_not_complete_without_its_uploaded_tables(start_cluster, shard, tmp_path):

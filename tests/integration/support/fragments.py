@@ -7,7 +7,7 @@ from pathlib import Path
 
 from .local_cluster import LocalCluster
 
-RESULT_RETENTION = 2
+SCRATCH_RETENTION, RESULT_RETENTION = 1, 2
 HEADER = struct.Struct("<8s2Q3I4BQ16x")  # See src/storage/fragment_record.h and locator.h.
 BLOCK_SIZE = 4096
 
