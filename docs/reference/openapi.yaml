@@ -218,6 +218,10 @@ paths:
             With 1, nothing is added unless the job then passes the checks of `submit_job` for its input, with the
             next three parameters. Otherwise the request fails with 400.
           schema: {enum: [0, 1], default: 0}
+        - name: current_client
+          in: query
+          description: With 1, the client sends `result_digest` and `submission` whenever they apply. Otherwise a submission may have to confirm the parts or tables.
+          schema: {enum: [0, 1], default: 0}
         - {name: has_job_id, in: query, description: 1 if the submission has a `job_id`., schema: {enum: [0, 1], default: 0}}
         - {name: expect_input_digest, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}}
         - {name: expect_symbol_hash, in: query, schema: {type: string, pattern: "^([0-9a-f]{64})?$"}}
@@ -423,6 +427,7 @@ components:
         revision: {const: 0, deprecated: true, description: Clients of 0.4.0 require it.}
         is_outdated: {const: false, deprecated: true, description: Clients of 0.4.0 require it.}
         has_unknown_symbols: {type: boolean, description: The job has neither names nor `records_symbol_names`.}
+        has_unreadable_symbols: {type: boolean, description: "Of an uploading job, if the request has parts. `store_symbols` replaces them."}
         piece_version: {type: integer, description: The latest version of pieces that the node reads; 1 if absent.}
         protocol_version: {type: integer, description: "2 if the node checks `submission` and `result_digest`, and a seal adopts tables; absent before 0.6.0."}
         conflict: {type: string, description: "Why that part is refused, or empty."}
