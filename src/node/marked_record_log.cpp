@@ -70,20 +70,20 @@ bool MarkedRecordLog::inspect_marker(StoreContent& content) {
   const bool has_same_identity =
       recorded && recorded->value("identity", nlohmann::json()) == get_file_identity(files_.store_marker);
   const nlohmann::json stop = describe_stop(stop_marker_, content.records.get_digest());
-  // A release before 0.6.0 has recorded no ID, and had no witness.
   const std::uint64_t recorded_id = recorded ? recorded->value("store_id", std::uint64_t{0}) : 0;
-  const bool is_same_boot = recorded && recorded->value("boot_id", "") == get_boot_id();
-  const DiskState witnessed_disk = recorded_id != 0
-                                       ? witness_.inspect_store(recorded_id, content, is_same_boot)
-                                   : is_same_boot ? DiskState::kIntact
-                                                  : DiskState::kRebooted;
+  const DiskState witnessed_disk = witness_.inspect_store(
+      recorded_id, content, recorded && recorded->value("boot_id", "") == get_boot_id());
+  const bool matches_marker =
+      recorded &&
+      (has_same_identity || (!stop.is_null() && recorded->value("stop", nlohmann::json()) == stop)) &&
+      recorded->value("revision", Revision{0}) <= get_store_revision(content.records) &&
+      recorded->value("promise", Generation{}) <= state.promise;
   store_id_ = absl::BitGen()() | 1;
-  if (!recorded || witnessed_disk == DiskState::kReplaced ||
-      !(has_same_identity || (!stop.is_null() && recorded->value("stop", nlohmann::json()) == stop)) ||
-      recorded->value("revision", Revision{0}) > get_store_revision(content.records) ||
-      recorded->value("promise", Generation{}) > state.promise) {
+  if (!matches_marker || witnessed_disk == DiskState::kReplaced) {
     std::error_code error;  // A node with a failing disk must start too.
     std::filesystem::remove(files_.store_marker_identity, error);
+    // The whole volume has returned, and so has the etcd member with its marker.
+    if (matches_marker && state.is_complete) std::filesystem::remove(files_.marker_identity, error);
     state.disk = DiskState::kReplaced;
     return false;
   }

@@ -1,9 +1,9 @@
 // Evidence about a node's record store that is kept outside the volume of its data and runtime directories.
 // That volume can return to an earlier state with both directories, by a snapshot or by a late mount.
 //
-// A store has a random ID. The formation record beside node.toml has that of the last store that was
-// admitted. A file in /dev/shm, which lasts until the next boot, identifies the content that the store last
-// saved.
+// A store has a random ID. The formation record beside node.toml has that of the last store that confirmed
+// records. So has a file in /dev/shm, which lasts until the next boot, and also identifies the content that
+// was last saved.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -16,10 +16,11 @@ namespace dfamin {
 /// A failure to write is no error, so that a node runs with a read-only configuration or without /dev/shm.
 class StoreWitness {
  public:
-  explicit StoreWitness(NodeConfig config) : config_(std::move(config)) {}
+  explicit StoreWitness(NodeConfig config);
 
   /// Returns the most that the evidence shows of the store `store_id`, which has loaded `content`.
-  /// `is_same_boot` says whether it was last marked since the machine booted.
+  /// `is_same_boot` says whether it was last marked since the machine booted. A release before 0.6.0
+  /// has given it no ID, which is 0.
   DiskState inspect_store(std::uint64_t store_id, const StoreContent& content, bool is_same_boot) const;
 
   /// Requires a call before those below.
@@ -28,9 +29,11 @@ class StoreWitness {
   void record_save(const StoreContent& content, const std::function<void()>& save);
 
  private:
-  void write_fingerprints(const nlohmann::json& fingerprints) const;
+  void write_fingerprints(const nlohmann::json& fingerprints);
 
   const NodeConfig config_;
+  const std::filesystem::path memory_file_;
+  nlohmann::json fields_;  ///< Of `memory_file_`.
   std::uint64_t store_id_ = 0;
   bool has_recorded_store_id_ = false;
   nlohmann::json saved_fingerprint_;

@@ -2,7 +2,7 @@
 //
 // The *identity marker* is a file in that directory. Its inode number and change time, which no copy can
 // reproduce, are recorded outside the data directory together with the kernel's boot ID. A snapshot of the
-// whole disk restores both files. Without a reboot that is not detected here, but the stored records prevail.
+// whole disk restores both files. Without a reboot, MarkedRecordLog detects that, and revokes the marker.
 //
 // `chown` and `chmod` also set the change time. So a running member renews its marker, and one that stops
 // records the end of its log, which no older copy has.

@@ -19,28 +19,33 @@ def move_volume(source, destination):
         (source / name).rename(destination / name)
 
 
-@pytest.mark.parametrize("fault", ["late_mount", "snapshot"])
+@pytest.mark.parametrize("fault", ["late_mount", "snapshot", "snapshot_of_an_earlier_store"])
 def test_outdated_volume_counts_in_no_majority(tmp_path, small_input, fault):
     with MachineCluster(tmp_path, 3, "--no-disk-rollback") as cluster:
         cluster.start_all()
         machine, saved = cluster.get_machine(1), tmp_path / "volume"
         cluster.stop_processes([1], signal.SIGTERM)
-        if fault == "late_mount":
-            move_volume(machine, saved)
-        else:
+        [formation_record] = machine.glob("formed-*.json")
+        formation = formation_record.read_bytes()
+        if fault == "snapshot":
             shutil.copytree(machine, saved)
+        else:
+            move_volume(machine, saved)
         cluster.start_all()
         cluster.stop_processes([2])
         _, digest = complete_job(cluster, "job", small_input)
         cluster.stop_processes([0, 1])
-        if fault == "late_mount":
-            move_volume(saved, machine)
-        else:
+        if fault == "snapshot":
             for path in STORE_FILES:
                 shutil.copyfile(saved / path, machine / path)
+        else:
+            move_volume(saved, machine)
+        if fault == "snapshot_of_an_earlier_store":
+            formation_record.write_bytes(formation)
         cluster.start_processes([1, 2])
         wait_until(lambda: cluster.get_job_code("job", 1) and cluster.get_job_code("job", 2))
         assert "--accept-data-loss" in cluster.run_operator("recover", exit_code=1).stderr
         assert cluster.get_job_code("job", 1) == 503
+        assert not (machine / "run/seal.json").exists()  # Its etcd member counts as restored too.
         cluster.start_all()
         assert_downloads(cluster, "job", digest)

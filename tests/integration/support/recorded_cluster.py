@@ -51,11 +51,15 @@ def restore_cluster(directory, release):
         path.replace(directory / path.relative_to(recorded))
     for formation_record in cluster.directory.glob("node-*/formed-*.json"):
         seal_data_directory(formation_record.parent)
-    token = tomllib.loads((cluster.directory / "node-0/node.toml").read_text())["client_token"]
+    node_config = tomllib.loads((cluster.directory / "node-0/node.toml").read_text())
+    token = node_config["client_token"]
     client_config = cluster.config_file.read_text()
     cluster.config_file.write_text(client_config.replace(cluster.load_config()["token"], token))
     with socket.socket(socket.AF_UNIX) as lock:
         wait_until(lambda: try_lock_addresses(lock, release))
+        # An earlier test may have run these nodes in a directory of the same name.
+        for witness in Path("/dev/shm").glob(f"dfamin-{node_config['cluster_name']}-*.json"):
+            witness.unlink()
         try:
             yield cluster
         finally:
