@@ -11,6 +11,7 @@
 #   start-COMMAND    The number of a command that has yet to read the tables of its input.
 #   run-DIGEST-JOB   The record of a run. Its last line is "NUMBER JOB_NAME CREATED_ID [COMMAND]", with the ID
 #                    of the job that the run has created, or 0, and the command whose download has ended.
+#                    If the input is invalid, DIGEST ends with a hash of the table files that the run was given.
 #                    Only a live attempt holds its lock (descriptor 7), and only a success removes it.
 #   published        Its last line is "NUMBER [FULL_DIGEST]", of the last download that began, which holds
 #                    its lock (descriptor 9).
@@ -33,7 +34,9 @@ is_stream() {
   [ -p "$1" ]
 }
 
-# Sets digest (16 digits, or 32 once the tables are known), row_digest (16) and command_hash.
+hash_text() { sha256sum | cut -c -16; }
+
+# Sets digest (16 digits, or 32 once the tables are known), row_digest (16), table_file_hash and command_hash.
 parse_arguments() {
   [ $# -eq 4 ] || { [ $# -eq 3 ] && [ "$1" != --uploaded ]; } || exit_with_error 2 "$usage"
   input=$1 output=$3 given_job=${4:-}
@@ -46,10 +49,8 @@ parse_arguments() {
   for table in "${NIGHTLY_LABEL_TABLE:-}" "${NIGHTLY_BYTE_CLASSES:-}"; do
     [ -z "$table" ] || [ -f "$table" ] || exit_with_error 2 "the table \"$table\" is not a regular file"
   done
-  command_hash=$({
-    printf '%s\n' "$input" "$digest" "$given_job" "${NIGHTLY_JOB_ID:-}"
-    cat -- "${NIGHTLY_LABEL_TABLE:-/dev/null}" "${NIGHTLY_BYTE_CLASSES:-/dev/null}"
-  } | sha256sum | cut -c -16)
+  table_file_hash=$(cat -- "${NIGHTLY_LABEL_TABLE:-/dev/null}" "${NIGHTLY_BYTE_CLASSES:-/dev/null}" | hash_text)
+  command_hash=$(printf '%s\n' "$input" "$digest" "$given_job" "${NIGHTLY_JOB_ID:-}" "$table_file_hash" | hash_text)
   job_key=${given_job#nightly-????-??-??-"$digest"} # Empty for the default name of any day.
   timeout_seconds=${NIGHTLY_TIMEOUT_SECONDS:-21600}
   deadline=$(($(date +%s) + timeout_seconds))
@@ -143,7 +144,7 @@ resume_record() {
     file_digest=${file##*/run-}
     file_digest=${file_digest%%-*}
     if [ ! -s "$file" ] || [ "${file##*/}" != "run-$file_digest-$job_key" ]; then continue; fi
-    case $file_digest in "$row_digest" | "$digest"*) ;; *) continue ;; esac
+    case $file_digest in "$row_digest" | "$digest"* | "$row_digest$table_file_hash") ;; *) continue ;; esac
     if is_record_locked "$file"; then
       rm -f "$start_file"
       exit_with_error 1 "the same command is still running"
@@ -167,6 +168,9 @@ open_record() {
   lock_state
   resume_record
   if [ -z "$table_digest" ]; then
+    if $is_input_invalid && [ -n "${NIGHTLY_LABEL_TABLE:-}${NIGHTLY_BYTE_CLASSES:-}" ]; then
+      record_file=$state_directory/run-$digest$table_file_hash-$job_key # A corrected table is another run.
+    fi
     record_file=${resumed_file:-$record_file}
   elif [ "${resumed_file:-$record_file}" != "$record_file" ]; then
     mv "$resumed_file" "$record_file" # From now on, other tables are another run.

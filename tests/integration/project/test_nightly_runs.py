@@ -300,6 +300,21 @@ def test_refused_run_keeps_its_order_but_not_its_job_name(cluster, job_name, dig
     assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 1
 
 
+@pytest.mark.parametrize("first_input, first_table, exit_codes", [
+    ("0.dfa", "97,", [0, 1]), ("absent.dfa", "97,0", [0, 0])])
+def test_correction_of_an_invalid_table_is_a_new_run(cluster, job_name, digests, first_input, first_table,
+                                                     exit_codes):
+    """A run that only lacked its input keeps its position, before the other run."""
+    def run_with_classes(input_path, classes):
+        return run_nightly(cluster, input_path, digests[0], "out.dfa", job_name,
+                           NIGHTLY_BYTE_CLASSES=write_text(Path("classes.csv"), classes))
+
+    other_arguments = [digests[1], "out.dfa", f"{job_name}-other"]
+    assert run_with_classes(first_input, first_table) == 2
+    assert run_nightly(cluster, "absent.dfa", *other_arguments) == 2
+    assert [run_with_classes("0.dfa", "97,0"), run_nightly(cluster, "1.dfa", *other_arguments)] == exit_codes
+
+
 def test_repetition_after_a_kill_of_the_script_alone_publishes(cluster, job_name, digests):
     arguments = ["0.dfa", digests[0], "out.dfa", job_name]
     search_path = install_proxy('[ "$1" != submit ] || { touch paused; exec sleep 1000; }')
