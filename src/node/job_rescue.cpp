@@ -16,6 +16,7 @@ struct JobIdentity {
     if (header.stage == RecordStage::kDeleted) return;
     const auto record = decode_record(job.entries.at(kHeadKey).value).get<JobRecord>();
     created_at = record.created_at;
+    has_chosen_id = record.requires_job_id;
     if (record.submitted_at == 0) return;
     rank = record.state == JobState::kCancelled ? JobRank::kCancelled : JobRank::kAccepted;
     if (header.has_result) rank = JobRank::kComplete;
@@ -30,6 +31,7 @@ struct JobIdentity {
   JobHeader header;
   std::optional<double> created_at;  ///< Unset for a tombstone.
   JobRank rank = JobRank::kUnaccepted;
+  bool has_chosen_id = false;  ///< A client has chosen the ID, so it is no revision, however small.
 };
 
 /// Returns the lowest ID of a job of the cluster that `jobs` would include if their database only lagged.
@@ -51,6 +53,7 @@ JobId find_divergence(std::span<const JobIdentity> jobs, Revision revision,
   };
   JobId lowest_id = std::numeric_limits<JobId>::max();
   for (const JobIdentity& job : cluster_jobs) {
+    if (job.has_chosen_id) continue;
     // Any database may have applied a deletion. One that keeps the fragments is not that of an accepted job.
     const bool is_other_job = job.created_at
                                   ? std::cmp_less_equal(job.get_id(), revision) && !is_included(job)

@@ -88,6 +88,13 @@ TEST_F(JobRescueTest, LaggingDatabaseRestoresNoDeletedJob) {
   EXPECT_THAT(rescue_jobs(), ElementsAre("kept:10", "job:101"));
 }
 
+TEST_F(JobRescueTest, ChosenIdDoesNotMakeALaggingDatabaseDiverged) {
+  add_discarded_job(make_head("deleted", 30, 2000, kComplete));
+  const JobRecord created{.job_id = 1, .created_at = 3000, .requires_job_id = true};
+  add_cluster_job({JobKeys("created").record, encode_record(created), 101, 101});
+  EXPECT_THAT(rescue_jobs(), ElementsAre("created:1"));
+}
+
 TEST_F(JobRescueTest, DamagedIdsDoNotMakeALaggingDatabaseDiverged) {
   constexpr Revision kFlippedBit = 64;
   add_discarded_job(make_head("kept", 10 + kFlippedBit, 1000, kComplete));
