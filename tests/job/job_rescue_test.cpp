@@ -90,7 +90,7 @@ TEST_F(JobRescueTest, LaggingDatabaseRestoresNoDeletedJob) {
 
 TEST_F(JobRescueTest, ChosenIdDoesNotMakeALaggingDatabaseDiverged) {
   add_discarded_job(make_head("deleted", 30, 2000, kComplete));
-  const JobRecord created{.job_id = 1, .created_at = 3000, .requires_job_id = true};
+  const JobRecord created{.job_id = 1, .requires_job_id = true, .created_at = 3000};
   add_cluster_job({JobKeys("created").record, encode_record(created), 101, 101});
   EXPECT_THAT(rescue_jobs(), ElementsAre("created:1"));
 }
