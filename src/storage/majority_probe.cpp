@@ -15,7 +15,7 @@ void MajorityProbe::start_probe(const std::set<NodeId>& usable_nodes, std::set<N
     std::size_t missing_reply_count = 0;
     std::set<NodeId> unusable_nodes;
   };
-  const std::size_t required_count = (usable_nodes.size() + unusable_nodes.size() + 1) / 2;
+  const std::size_t required_count = (usable_nodes.size() + unusable_nodes.size()) / 2 + 1;
   {
     const std::scoped_lock lock(mutex_);
     if (usable_nodes.size() < required_count || Clock::now() < next_probe_time_) return;

@@ -19,7 +19,7 @@ class MajorityProbe {
       : on_confirmation_(std::move(on_confirmation)), calls_(transport, timeout) {}
 
   /// Calls `usable_nodes`, unless a recent probe is still pending. The probe confirms the outage of
-  /// `unusable_nodes` once more than a minority of both has replied. The caller must hold no lock that
+  /// `unusable_nodes` once more than half of both has replied. The caller must hold no lock that
   /// `on_confirmation` takes.
   void start_probe(const std::set<NodeId>& usable_nodes, std::set<NodeId> unusable_nodes);
 

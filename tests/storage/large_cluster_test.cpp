@@ -56,6 +56,10 @@ TEST_F(LargeClusterTest, AdjacentMinorityCompletesNoWrite) {
   expect_no_write_without_majority(make_node_range(0, 15));
 }
 
+TEST_F(LargeClusterTest, ExactHalfCompletesNoWrite) {
+  expect_no_write_without_majority(make_node_range(0, kNodeCount / 2));
+}
+
 TEST_F(LargeClusterTest, MinorityWithAlmostAWholeStripeCompletesNoWrite) {
   ASSERT_TRUE(wait_for_redundancy());
   std::vector<NodeId> holders = cluster.load_placement().get_stripes(1).at(0).list_holders();

@@ -160,6 +160,10 @@ TEST_P(PromisedLossTest, OnlyTheMajorityWritesDuringAPartition) {
     ASSERT_LT(
         count_surplus_holders(placement, {.is_usable = [&](NodeId node) { return minority.contains(node); }}),
         0);
+    ASSERT_LT(count_surplus_holders(placement, make_request(fleet, 1, node_count / 2, node_count)), 0);
+    const std::set<NodeId> half(nodes.begin(), nodes.begin() + node_count / 2);
+    ASSERT_LT(
+        count_surplus_holders(placement, {.is_usable = [&](NodeId node) { return half.contains(node); }}), 0);
   }
 }
 
