@@ -13,6 +13,7 @@
 #include <random>
 #include <system_error>
 
+#include "base/pinned_directory.h"
 #include "base/serialization.h"
 #include "base/symbolic_links.h"
 
@@ -26,7 +27,7 @@ constexpr std::uint64_t kWritebackBytes = 4 << 20;
 std::atomic<bool> is_standard_output_written = false;
 
 fs::path resolve_output_path(const fs::path& path, LinkPolicy link_policy) {
-  const std::vector<fs::path> paths = follow_output_links(path);
+  const std::vector<fs::path> paths = is_pinned_path(path) ? follow_links(path) : follow_output_links(path);
   fs::path resolved = link_policy == LinkPolicy::kFollow ? paths.back() : paths.front();
   if (resolved == kStandardStreamPath) return resolved;
   if (const fs::file_status status = fs::status(path); fs::exists(status) && !fs::is_regular_file(status)) {
@@ -102,7 +103,7 @@ void copy_to_standard_output(const File& file, std::vector<SpillBlock> blocks) {
 void throw_file_error(std::string_view operation, const fs::path& path) {
   const int code = errno;
   throw std::system_error(code, std::generic_category(),
-                          fmt::format("cannot {} {}", operation, path.string()));
+                          fmt::format("cannot {} {}", operation, restore_directory_names(path)));
 }
 
 File::File(fs::path path, int flags, mode_t mode)

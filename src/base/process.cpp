@@ -32,13 +32,16 @@ std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
 }
 
 /// posix_spawn cannot set a parent-death signal, and fork would copy the page tables of a running job.
-pid_t start_dependent_process(char* const* arguments, char* const* environment) {
+pid_t start_dependent_process(char* const* arguments, char* const* environment,
+                              const char* working_directory) {
   const pid_t parent_id = getpid();
   sigset_t no_signals;
   sigemptyset(&no_signals);
   const pid_t process_id = vfork();
   if (process_id != 0) return process_id;
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  // The path may lead through one of the descriptors.
+  if (chdir(working_directory) != 0) _exit(kExecFailureExitCode);
   close_range(STDERR_FILENO + 1, ~0U, 0);
   raise_thread_priority();
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_id)
@@ -82,9 +85,10 @@ fs::path find_executable(const fs::path& name) {
 }
 
 ChildProcess::ChildProcess(const std::vector<std::string>& arguments,
-                           const std::vector<std::string>& environment)
+                           const std::vector<std::string>& environment, const fs::path& working_directory)
     : process_id_(start_dependent_process(make_pointer_array(arguments).data(),
-                                          make_pointer_array(environment).data())) {
+                                          make_pointer_array(environment).data(),
+                                          working_directory.c_str())) {
   if (process_id_ < 0) throw_file_error("start", arguments.front());
 }
 

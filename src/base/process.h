@@ -23,8 +23,9 @@ std::filesystem::path find_executable(const std::filesystem::path& name);
 /// It runs with the priority of raise_thread_priority.
 class ChildProcess {
  public:
-  /// `arguments[0]` is the executable's path. `environment` is the whole environment.
-  ChildProcess(const std::vector<std::string>& arguments, const std::vector<std::string>& environment);
+  /// `arguments[0]` is the executable's absolute path. `environment` is the whole environment.
+  ChildProcess(const std::vector<std::string>& arguments, const std::vector<std::string>& environment,
+               const std::filesystem::path& working_directory);
   /// Sends SIGTERM, and SIGKILL a second later.
   ~ChildProcess();
   ChildProcess(const ChildProcess&) = delete;

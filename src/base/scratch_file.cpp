@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include "base/pinned_directory.h"
+
 namespace dfamin {
 namespace {
 
@@ -55,7 +57,7 @@ void ScratchRecord::read_pages(std::size_t first_page, std::span<std::byte> byte
     is_intact = compute_checksum(bytes, page) == page_checksums_[first_page + page];
   if (!is_intact) {
     throw ScratchError(fmt::format("scratch file {} is damaged in the {} bytes from offset {}",
-                                   file_->get_path().string(), bytes.size(), offset));
+                                   restore_directory_names(file_->get_path()), bytes.size(), offset));
   }
 }
 
@@ -102,7 +104,7 @@ void ScratchWriter::write_bytes(ByteSpan bytes) {
   if (fs::space(directory).available < space_->reserved_bytes_ + bytes.size()) {
     throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
                             fmt::format("{} must keep {} bytes free for fragments and etcd",
-                                        directory.string(), space_->reserved_bytes_.load()));
+                                        restore_directory_names(directory), space_->reserved_bytes_.load()));
   }
   if (!file_) {
     const fs::path path = directory / fmt::format("{}.{}", content_name_, space_->file_count_++);

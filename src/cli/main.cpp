@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/machine.h"
 #include "base/memory_budget.h"
+#include "base/pinned_directory.h"
 #include "base/program_version.h"
 #include "base/units.h"
 #include "cli/allocator.h"
@@ -50,7 +51,7 @@ int run_command(int argc, char** argv) {
 }
 
 std::string describe_error(const std::exception& error, std::string_view command) {
-  if (typeid(error) != typeid(std::bad_alloc)) return error.what();
+  if (typeid(error) != typeid(std::bad_alloc)) return dfamin::restore_directory_names(error.what());
   if (const std::optional shortage = dfamin::get_process_budget().get_shortage())
     return fmt::format("{}: {}", command, dfamin::describe_shortage(*shortage));
   return fmt::format("{}: out of memory in a library, with {} in use", command,

@@ -1,19 +1,37 @@
 #include "node/node.h"
 
 #include <spdlog/async.h>
+#include <spdlog/pattern_formatter.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 
 #include "base/memory_budget.h"
 #include "base/periodic_task.h"
+#include "base/pinned_directory.h"
 #include "base/resource_limits.h"
 #include "cli/allocator.h"
 #include "cli/commands.h"
-#include "config/node_files.h"
+#include "node/node_directories.h"
 
 namespace dfamin {
 namespace {
+
+/// Formats as usual, with the configured names of the pinned directories.
+class DirectoryNameFormatter : public spdlog::formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, spdlog::memory_buf_t& output) override {
+    const std::string text = restore_directory_names({message.payload.begin(), message.payload.end()});
+    spdlog::details::log_msg restored_message = message;
+    restored_message.payload = text;
+    formatter_.format(restored_message, output);
+  }
+
+  std::unique_ptr<formatter> clone() const override { return std::make_unique<DirectoryNameFormatter>(); }
+
+ private:
+  spdlog::pattern_formatter formatter_;
+};
 
 /// While the log is blocked, the oldest lines are dropped, so that no thread waits for it.
 void make_logging_asynchronous() {
@@ -60,13 +78,14 @@ void run_node(const std::string& config_file) {
   sigaddset(&stop_signals, SIGINT);
   sigaddset(&stop_signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);  // The node's threads inherit the mask.
+  spdlog::set_formatter(std::make_unique<DirectoryNameFormatter>());
   make_logging_asynchronous();
 
   NodeConfig config = load_node_config(config_file);
   configure_node_memory(config.memory_limit_bytes);
   const PeriodicTask idle_purge("purging idle memory", std::chrono::seconds(30),
                                 [warm_bytes = config.warm_memory_bytes] { purge_idle_memory(warm_bytes); });
-  const File lock = lock_node_directories(config);
+  const NodeDirectories directories(config);
   RebuildFailures rebuild_failures;
   while (run_services(config, rebuild_failures, stop_signals)) continue;
 }

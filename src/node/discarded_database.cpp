@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/pinned_directory.h"
 #include "cluster/membership/records.h"
 #include "cluster/membership/upgrade.h"
 #include "etcd/client/revision_offset.h"
@@ -118,7 +119,7 @@ bool DiscardedDatabase::check_file() {
   std::map<std::string, std::string> entries;
   if (const std::optional<KeyValue> entry = etcd.get_key(kLegacyUpgradeKey))
     entries[entry->key] = entry->value;
-  const std::string file = fmt::format("{} on node {}", path_.string(), node_id_);
+  const std::string file = fmt::format("{} on node {}", restore_directory_names(path_), node_id_);
   ExclusiveJobs exclusive;
   bool is_damaged = true;
   try {
@@ -145,7 +146,7 @@ bool DiscardedDatabase::check_file() {
   add_sentence(exclusive.doubtful_jobs,
                fmt::format("They may have been deleted. To restore them, create the empty file {} there. If "
                            "they were deleted, delete the database.",
-                           restoration_marker_.string()));
+                           restore_directory_names(restoration_marker_)));
   for (const auto& [name, other_name] : exclusive.blocked_jobs) {
     const std::string remedy =
         mark_shared_id(etcd, other_name)

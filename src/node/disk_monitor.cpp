@@ -1,7 +1,5 @@
 #include "node/disk_monitor.h"
 
-#include <sys/stat.h>
-
 #include "cluster/membership/records.h"
 #include "node/audit_record.h"
 #include "storage/stripe.h"
@@ -14,8 +12,6 @@ using namespace std::chrono_literals;
 constexpr auto kCheckInterval = 500ms;
 /// Exceeds the interval of the disk probe, so that the nodes which share a fault have all noticed it.
 constexpr auto kMinFailureDuration = 7s;
-/// The log is asynchronous, and may be blocked for good.
-constexpr auto kLogDrainTime = 1s;
 /// How long a node stays in the cluster after its withdrawal has left a job unreadable.
 constexpr auto kWithdrawalBackoff = 10min;
 
@@ -24,22 +20,8 @@ constexpr auto kWithdrawalBackoff = 10min;
 DiskMonitor::DiskMonitor(const NodeContext& node, StatusPoller& poller)
     : node_(node),
       poller_(poller),
-      data_directory_(node.config.data_directory, O_RDONLY | O_DIRECTORY),
-      directory_task_("checking the data directory", kCheckInterval, [this] { check_data_directory(); }),
       restart_task_("checking for a restart", kCheckInterval, [this] { report_restart(); }),
       withdrawal_task_("checking the disks", kCheckInterval, [this] { update_withdrawal(); }) {}
-
-void DiskMonitor::check_data_directory() const {
-  struct stat opened {};
-  struct stat current {};
-  if (fstat(data_directory_.get_descriptor(), &opened) != 0) return;
-  if (stat(data_directory_.get_path().c_str(), &current) != 0 && errno != ENOENT) return;
-  if (opened.st_dev == current.st_dev && opened.st_ino == current.st_ino) return;
-  spdlog::critical("event=data_directory_replaced path={}: the node exits; start it again",
-                   data_directory_.get_path().string());
-  std::this_thread::sleep_for(kLogDrainTime);
-  std::_Exit(EXIT_FAILURE);
-}
 
 void DiskMonitor::report_restart() {
   if (!node_.membership.is_connected()) return;

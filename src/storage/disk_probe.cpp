@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/file.h"
+#include "base/pinned_directory.h"
 #include "storage/pack_file.h"
 
 namespace dfamin::storage {
@@ -42,13 +43,13 @@ bool DiskProbe::is_stalled() const { return !find_error(timeout_ / kProbesPerTim
 
 std::string DiskProbe::find_error(std::chrono::milliseconds timeout) const {
   if (const auto path = reads_.find_hung_read(kTimeoutsPerRead * timeout)) {
-    return fmt::format("a read of {} has not completed within {} ms", path->string(),
+    return fmt::format("a read of {} has not completed within {} ms", restore_directory_names(*path),
                        kTimeoutsPerRead * timeout.count());
   }
   const std::scoped_lock lock(mutex_);
   if (!pending_directory_ || Clock::now() - progress_time_ < timeout) return error_;
-  return fmt::format("a write to {} has not completed within {} ms", pending_directory_->string(),
-                     timeout.count());
+  return fmt::format("a write to {} has not completed within {} ms",
+                     restore_directory_names(*pending_directory_), timeout.count());
 }
 
 void DiskProbe::probe_directories() {

@@ -1,8 +1,9 @@
 #include "base/file.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "base/pinned_directory.h"
 #include "base/serialization.h"
 #include "base/space_reserver.h"
 #include "tests/support/temporary_directory.h"
@@ -28,6 +29,24 @@ TEST_F(AtomicFileTest, ReplacesContentOnlyOnCommit) {
   file.commit_file();
   EXPECT_EQ(read_file(path), "new content");
   EXPECT_EQ(std::distance(fs::directory_iterator(directory.get_path()), {}), 1);
+}
+
+TEST_F(AtomicFileTest, StaysInAPinnedDirectoryThatIsReplacedBeforeTheCommit) {
+  const fs::path data_directory = directory.get_path() / "data";
+  fs::create_directory(data_directory);
+  AtomicFile file(pin_directory(data_directory) / "log");
+  file.append_bytes(view_as_bytes("pinned"));
+  fs::rename(data_directory, directory.get_path() / "hidden");
+  fs::create_directory(data_directory);
+  write_file_atomically(data_directory / "log", "replacement");
+  file.commit_file();
+  EXPECT_EQ(read_file(data_directory / "log"), "replacement");
+  EXPECT_EQ(read_file(directory.get_path() / "hidden/log"), "pinned");
+}
+
+TEST_F(AtomicFileTest, ErrorsNameTheOriginalPathOfAPinnedDirectory) {
+  EXPECT_THAT([&] { read_file(pin_directory(directory.get_path()) / path.filename()); },
+              testing::ThrowsMessage<std::system_error>(testing::HasSubstr("cannot open " + path.string())));
 }
 
 TEST_F(AtomicFileTest, LeavesNoFileWithoutCommit) {

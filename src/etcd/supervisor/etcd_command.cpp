@@ -31,7 +31,7 @@ std::string get_member_name(std::string peer_url) {
 }  // namespace
 
 EtcdProgram find_etcd_program(const std::filesystem::path& etcd_binary) {
-  EtcdProgram program{find_executable(etcd_binary)};
+  EtcdProgram program{std::filesystem::absolute(find_executable(etcd_binary))};
   const std::string output = read_process_output({program.path, "--version"});
   const std::string first_line = output.substr(0, output.find('\n'));
   const std::vector<std::string> fields = absl::StrSplit(first_line, '.');
@@ -75,7 +75,7 @@ std::vector<std::string> make_etcd_command(const EtcdProgram& program, const Nod
   std::vector<std::string> arguments{
       program.path,
       "--name=" + get_member_name(config.address.get_etcd_peer_url()),
-      "--data-dir=" + (is_import ? files.import_directory : files.etcd_directory).string(),
+      "--data-dir=" + (is_import ? files.import_directory : files.etcd_directory).filename().string(),
       "--listen-client-urls=" + listen_address.get_etcd_client_url(),
       "--listen-peer-urls=" + listen_address.get_etcd_peer_url(),
       "--advertise-client-urls=" + config.address.get_etcd_client_url(),

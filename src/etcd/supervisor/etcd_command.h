@@ -18,7 +18,8 @@ struct EtcdProgram {
 EtcdProgram find_etcd_program(const std::filesystem::path& etcd_binary);
 
 /// Returns the path and the arguments that every start of the node's member needs. With `is_import`, the
-/// member uses NodeFiles::import_directory and get_import_address.
+/// member uses NodeFiles::import_directory and get_import_address. The command must run in
+/// `config.data_directory`.
 std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config,
                                            bool is_import = false);
 

@@ -296,7 +296,8 @@ void LocalMember::start_process(std::vector<std::string> extra_arguments, bool i
   // ETCD_* variables of the operator's shell must not reach etcd. More Go threads would only spin.
   process_.emplace(arguments,
                    std::vector<std::string>{fmt::format(
-                       "GOMAXPROCS={}", std::min(kMaxEtcdThreadCount, get_available_core_count()))});
+                       "GOMAXPROCS={}", std::min(kMaxEtcdThreadCount, get_available_core_count()))},
+                   config_.data_directory);
   update_report([](VoterReport& report) { report.is_running = true; });
 }
 

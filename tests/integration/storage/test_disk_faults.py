@@ -1,12 +1,13 @@
 """What a cluster does and reports when the files of its nodes change."""
 
+import os
 import re
 import shutil
 import struct
 
 import pytest
 from support.job_steps import wait_for_status
-from support.local_cluster import wait_until
+from support.local_cluster import run_program, wait_until
 from support.pause_points import JobPause
 from xxhash import xxh3_64_intdigest
 
@@ -75,6 +76,32 @@ def test_node_exits_when_its_data_directory_is_replaced(start_cluster, small_inp
     cluster.start_nodes()
     wait_until(lambda: get_status(cluster)["fully_redundant"])
     assert list_result_packs(cluster, 2)
+
+
+def describe_files(directories):
+    return {path: (path.stat().st_ino, path.stat().st_ctime_ns)
+            for directory in directories for path in (directory, *directory.rglob("*"))}
+
+
+@pytest.mark.parametrize("names", [("data", "run"), ("run",)], ids="-".join)
+def test_node_changes_nothing_in_directories_that_replace_its_own(start_cluster, small_input, names):
+    cluster = start_with_result(start_cluster, small_input)
+    directories = [cluster.directory / "node-2" / name for name in names]
+    with cluster.pause_node(2):
+        for directory in directories:
+            shutil.copytree(directory.rename(directory.with_suffix(".hidden")), directory,
+                            ignore=shutil.ignore_patterns("*.tmp"))
+        expected_files = describe_files(directories)
+        etcd_process_id = run_program("pgrep", "--parent", str(cluster.get_process_id(2)), "etcd").strip()
+        etcd_directory = os.readlink(f"/proc/{etcd_process_id}/cwd")
+    # The node runs for another second, in which it stores records and fragments.
+    cluster.run("submit", "later", small_input, "--wait")
+    wait_until(lambda: get_status(cluster)["nodes"][2]["state"] == "down")
+    assert describe_files(directories) == expected_files
+    log = (cluster.directory / "node-2/node.log").read_text()
+    assert f"event=data_directory_replaced path={directories[0]}" in log
+    assert "/proc/self" not in log
+    assert etcd_directory.endswith("data.hidden" if "data" in names else "data")
 
 
 def raise_pack_version(content):
