@@ -17,10 +17,11 @@ None of the first four was built.
 
 **Decision.** A write needs one holder more than its stripe has parity: 18 of 31. A minority with that many holders is one whose loss destroys
 the stripe anyway. A writer that can use fewer in *any* stripe writes to none, since every minority has at most half of some stripe. It calls
-the nodes that it can use. If more than a minority of the members answers, the unusable ones count as holders for 10 s, while they stay unusable.
+the nodes that it can use. If more than half of the members answer, the unusable ones count as holders for 10 s, while they stay unusable.
 
 - Only usable nodes count as answers. Otherwise a minority whose partition has just healed would confirm its own outdated view, and still write among itself.
 - The confirmation names the nodes. A plain lease on the majority would cover a partition that begins during the lease.
+- The first version asked for more than a minority, which [an exact half](bugs/storage/cut-off-half-completes-job-and-loses-it.md) is. It also kept a confirmation after the side had shrunk.
 - A write that has used up its encodings resends one plan. That kept the quorum from before the confirmation, and so failed in 4 of 15 runs of a test. Its quorum now follows.
 
 **Cost.** On 400 nodes:
@@ -32,7 +33,7 @@ the nodes that it can use. If more than a minority of the members answers, the u
 | up to 8 KiB | 18, 12 | 22, 18 |
 
 So no write waits for its slowest four holders. While a stripe has at most 18 usable holders, each writing node calls the usable nodes once in 5 s.
-A cluster of over 31 members of which only a minority has ever started now stores nothing.
+A cluster of over 31 members of which at most half have ever started now stores nothing.
 
 Three alternating runs on 48 nodes that shared five cores of a busy machine. The new program also had other fixes of this release.
 
