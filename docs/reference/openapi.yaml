@@ -427,6 +427,10 @@ components:
         revision: {const: 0, deprecated: true, description: Clients of 0.4.0 require it.}
         is_outdated: {const: false, deprecated: true, description: Clients of 0.4.0 require it.}
         has_unknown_symbols: {type: boolean, description: The job has neither names nor `records_symbol_names`.}
+        unreadable_parts:
+          description: The finished parts or groups that overlap those of the request, and that only a part of the same range replaces.
+          type: array
+          items: {$ref: "#/components/schemas/Part"}
         has_unreadable_symbols: {type: boolean, description: "Of an uploading job, if the request has parts. `store_symbols` replaces them."}
         piece_version: {type: integer, description: The latest version of pieces that the node reads; 1 if absent.}
         protocol_version: {type: integer, description: "2 if the node checks `submission` and `result_digest`, and a seal adopts tables; absent before 0.6.0."}

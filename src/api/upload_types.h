@@ -80,6 +80,8 @@ struct PartCheckResult {
   PieceVersion piece_version = PieceVersion::kCurrent;  ///< The latest that the node reads.
   ProtocolVersion protocol_version = ProtocolVersion::kCurrent;
   bool has_unreadable_symbols = false;  ///< Of an uploading job. store_symbols replaces them.
+  /// Those finished parts or groups that overlap a checked part. Only one of the same range replaces each.
+  std::vector<PartRange> unreadable_parts;
 };
 
 /// The names of a job's symbols, and its tables (client/job_tables.h). Both fields are opaque to the nodes,
@@ -175,7 +177,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, h
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
                                    conflict, has_unknown_symbols, piece_version, protocol_version,
-                                   has_unreadable_symbols)
+                                   has_unreadable_symbols, unreadable_parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSymbols, hash, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, is_different_input, reason)

@@ -66,6 +66,7 @@ PartCheckResult ApiClient::check_parts(const std::string& name, JobId job_id, co
   result.emplace("protocol_version", result.contains("piece_version") ? ProtocolVersion::kRelease050
                                                                       : ProtocolVersion::kRelease040);
   result.emplace("has_unreadable_symbols", false);
+  result.emplace("unreadable_parts", json::array());
   result["piece_version"] =
       std::min(result.value("piece_version", PieceVersion::kLegacy), PieceVersion::kCurrent);
   return result;

@@ -43,7 +43,9 @@ class Uploader {
       options.check_labels = options_.check_new_labels;
     options.sort_memory_bytes = std::min(options.sort_memory_bytes, sort_memory_limit_);
     get_row_operations(part.shape).read_input_segments(part, options, [&](InputSegment segment) {
-      if (!parts_.empty() && segment.summary.range == part.range &&
+      // The first part travels alone, unless it has to replace a group.
+      const bool may_join_group = session_.valid() || check_.is_replacement_boundary(range.first_state);
+      if (may_join_group && segment.summary.range == part.range &&
           segment.content.size() <= kMaxSmallPartBytes)
         return add_small_part(range, segment);
       // Not before the first valid segment, so that most invalid files do not even create the job.
@@ -82,18 +84,23 @@ class Uploader {
   };
 
   /// The first part creates the job. A later one begins on the thread that sends its first segment.
-  void begin_part(FinishedPart part) {
-    if (parts_.empty()) summary_.job_id = check_.get_result().job_id;
-    session_ = std::async(std::launch::deferred, [this, range = part.range, job_id = summary_.job_id] {
+  void begin_session(const PartRange& range) {
+    const bool is_first = !session_.valid();
+    if (is_first) summary_.job_id = check_.get_result().job_id;
+    session_ = std::async(std::launch::deferred, [this, range, job_id = summary_.job_id] {
       return client_.begin_upload(name_, range, job_id);
     });
-    if (parts_.empty()) {
+    if (is_first) {
       const UploadSession& session = session_.get();
       hash_key_ = session.hash_key;
       digest_formula_ = session.digest_formula;
       options_.observe_job_id(session.job_id);
       if (std::exchange(summary_.job_id, session.job_id) == 0) check_.check_job(session.job_id);
     }
+  }
+
+  void begin_part(FinishedPart part) {
+    begin_session(part.range);
     if (!check_.is_stored(part.range))
       validate_part_count(name_, check_.get_result().part_count + ++new_part_count_);
     parts_.push_back(std::move(part));
@@ -113,12 +120,13 @@ class Uploader {
   }
 
   void add_small_part(const PartRange& range, const InputSegment& segment) {
+    if (!session_.valid()) begin_session(range);
     const ValidSegment valid =
         get_row_operations(range.shape)
             .validate_input_segment(segment.content, range.shape, hash_key_, digest_formula_);
     const bool is_stored = check_.is_stored(range);
     if (is_stored || range.first_state != group_.range.get_end_state() || group_builder_.is_full() ||
-        group_.members.size() == kMaxMemberCount)
+        group_.members.size() == kMaxMemberCount || check_.is_replacement_boundary(range.first_state))
       flush_group();
     if (is_stored) {
       parts_.push_back({.range = range});

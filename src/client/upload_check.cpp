@@ -15,6 +15,7 @@ void UploadCheck::find_and_check_job(JobId job_id, const std::function<void(JobI
 bool UploadCheck::check_job(JobId job_id) {
   const bool was_sealed = result_.is_sealed;
   const std::size_t stored_count = std::exchange(stored_first_states_, {}).size();
+  replacement_boundaries_.clear();
   result_.job_id = job_id;
   std::vector<const CheckedFile*> checked_parts;
   for (const CheckedFile& part : files_) {
@@ -37,6 +38,8 @@ void UploadCheck::check_batch(std::span<const CheckedFile* const> batch) {
   const std::vector<bool> is_stored = std::exchange(result_.is_stored, {});
   if (!result_.conflict.empty())
     throw JobConflictError(fmt::format("{}: {}", batch[is_stored.size()]->path, result_.conflict));
+  for (const PartRange& part : result_.unreadable_parts)
+    replacement_boundaries_.insert({part.first_state, part.get_end_state()});
   for (std::size_t index = 0; index < is_stored.size(); ++index) {
     if (is_stored[index]) stored_first_states_.push_back(batch[index]->range.first_state);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "automaton/part.h"
 #include "client/api_client.h"
 
@@ -34,6 +36,8 @@ class UploadCheck {
   bool is_stored(const PartRange& part) const {
     return result_.is_sealed || std::ranges::binary_search(stored_first_states_, part.first_state);
   }
+  /// Whether an unreadable part or group of the job begins or ends at `state`.
+  bool is_replacement_boundary(StateNumber state) const { return replacement_boundaries_.contains(state); }
 
  private:
   void check_batch(std::span<const CheckedFile* const> batch);
@@ -43,6 +47,7 @@ class UploadCheck {
   std::vector<CheckedFile> files_;
   PartCheckResult result_;
   std::vector<StateNumber> stored_first_states_;
+  std::set<StateNumber> replacement_boundaries_;
 };
 
 }  // namespace dfamin

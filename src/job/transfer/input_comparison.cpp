@@ -119,7 +119,7 @@ bool is_replacement(const UploadContext& context, const Job& job, const Finished
     return false;
   if (is_sent && part.range == record.range) return true;
   throw JobRefusedError(fmt::format(
-      "states {} to {} are unreadable, and were uploaded together; repeat that upload with the same files",
+      "states {} to {} are unreadable, and were uploaded together; upload all their files with one command",
       record.range.first_state, record.range.get_end_state() - 1));
 }
 
@@ -196,6 +196,10 @@ PartCheckResult check_part_headers(const UploadContext& context, Job job, const 
       require_equal_header(node, job, stored.first_part, check.parts[0]);
       const auto store = context.stores.open_store(job, Retention::kInput);
       const std::set<StateNumber> unreadable_parts = find_unreadable_parts(*store, stored.records);
+      for (const PartRecord& record : stored.records) {
+        if (unreadable_parts.contains(record.range.first_state))
+          result.unreadable_parts.push_back(record.range);
+      }
       result.has_unreadable_symbols =
           probe_symbols(node.etcd, *store, job, job.symbol_hash) != Readability::kReadable;
       for (const PartRange& part : check.parts) {

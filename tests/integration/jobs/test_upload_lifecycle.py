@@ -88,6 +88,21 @@ def test_repeated_upload_replaces_lost_parts(start_cluster, tmp_path, state_coun
     assert cluster.run_json("submit", "job", *paths, "--wait")["digest"] == expected["digest"]
 
 
+def test_lost_small_parts_are_replaced_by_commands_with_other_files(start_cluster, tmp_path):
+    """The first file of a command is stored alone, and its adjacent other files as a group."""
+    cluster = start_cluster(1)
+    paths = [tmp_path / f"{index}.dfa" for index in range(9)]
+    for index, path in enumerate(paths):
+        cluster.run("generate", "random", "--states", 900, "--part", f"{index}/9", "-o", path)
+    for files in (paths[:3], paths[3:4], paths[4:7]):
+        cluster.run("upload", "job", *files)
+    erase_fragments(cluster)
+    assert "states 100 to 299" in cluster.run("upload", "job", paths[1], exit_code=1).stderr
+    cluster.run("upload", "job", *paths[1:3])
+    expected = cluster.run_json("minimize", *paths, "-o", tmp_path / "expected.dfa")
+    assert cluster.run_json("submit", "job", *paths, "--wait")["digest"] == expected["digest"]
+
+
 @pytest.mark.parametrize("event", ["deletion", "loss of the quorum"])
 def test_request_ends_when_it_cannot_succeed(start_cluster, event):
     cluster = start_cluster(3)
