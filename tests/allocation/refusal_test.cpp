@@ -68,14 +68,15 @@ Checkpoint store_input(SegmentStore& store, const GeneratorOptions& options) {
 
 /// Returns the digest on rank 0. As on a node, the engine is destroyed after a refusal.
 std::uint64_t run_rank(Communicator& communicator, SegmentStore& store, const Checkpoint& input,
-                       const RefineOptions& options) {
+                       const RefineOptions& options, bool is_refusable = true) {
   const Placement placement(input.input.shape, communicator.get_rank_count());
   const std::unique_ptr engine = get_engine_operations(input.input.shape).create_engine();
   SavingSink sink;
-  const JobThreadScope scope;
-  return engine
-      ->run_epoch({communicator, store, placement, get_cluster_profile(communicator)}, input, options, sink)
-      .digest;
+  ExecutionProfile profile = get_cluster_profile(communicator);
+  profile.shares_memory = false;  // As on several nodes.
+  std::optional<JobThreadScope> scope;
+  if (is_refusable) scope.emplace();
+  return engine->run_epoch({communicator, store, placement, profile}, input, options, sink).digest;
 }
 
 const JobCase kJobs[] = {
@@ -98,8 +99,11 @@ TEST_P(RefusalTest, EngineSurvivesEachRefusal) {
         MemoryStore store(/*is_remote=*/true);
         const Checkpoint input = store_input(store, GetParam().input);
         std::uint64_t digest = 0;
-        run_in_process(1, [&](Communicator& communicator) {
-          digest = run_rank(communicator, store, input, GetParam().options);
+        run_in_process(2, [&](Communicator& communicator) {
+          // Only the allocations of one rank have a fixed order.
+          const bool is_root = communicator.get_rank() == 0;
+          const std::uint64_t result = run_rank(communicator, store, input, GetParam().options, is_root);
+          if (is_root) digest = result;
         });
         return digest;
       },

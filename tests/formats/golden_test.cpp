@@ -61,8 +61,8 @@ std::vector<Bytes> read_all_versions(const std::string& name) {
 std::uint32_t read_version(ByteSpan encoded) { return ByteReader(encoded).read_value<std::uint32_t>(); }
 
 /// Skips the versions after that of a sample, which have 64-bit state numbers or further datasets.
-Bytes raise_version(Bytes encoded) {
-  encoded[0] = static_cast<std::byte>(read_version(encoded) + 3);
+Bytes raise_version(Bytes encoded, unsigned step = 2) {
+  encoded[0] = static_cast<std::byte>(read_version(encoded) + step);
   return encoded;
 }
 
@@ -81,7 +81,8 @@ class GoldenTest : public testing::Test {
     expect_unchanged(name, read_version(content), load_bytes(segment));
     EXPECT_THROW(read_slices(store, store_bytes(raise_version(load_bytes(segment)))),
                  UnsupportedVersionError);
-    return SliceWriter(store, Retention::kInput).write_slices(raise_version(content));
+    return SliceWriter(store, Retention::kInput)
+        .write_slices(raise_version(content, name == "result-manifest" ? 3 : 2));
   }
 
   MemoryStore store{/*is_remote=*/true};

@@ -12,6 +12,10 @@ interrupts the job. So what can throw is a `Buffer` or a large container.
 Under ASan the new test found a second cause. `Buffer` had one `noexcept` assignment that took a value, so GCC made the copy assignment of `PackedRows`
 `noexcept` too, and a refusal there called `std::terminate`. The optimized build had hidden that. `Buffer` now has both assignments.
 
+The third was a double free in the verifier's `fetch_level`. In `Outer value{{{}, make()}, make()}`, GCC 12 destroys the inner aggregate twice if the last
+call throws. A small program showed that it needs inner braces with a constant or omitted member beside a computed one. `clang-query` listed every nested
+initializer of `src` with a class member, and no other one on a rank's thread has that form. Nothing checks new code for it but this test.
+
 **Cost.** Boost's tables have no prefetch. Processor time on one thread of a busy machine, as medians of three alternating runs: `info` of 3 million
 states in a shard file 2.45 s before and 2.69 after, `diff` of rule sets 2.96 and 3.18, `diff` of random automata 2.11 and 2.40, `convert` to `.dfz`
 4.23 and 5.27, `minimize` 3.29 and 3.40. Runs of one program differed by up to 45%. Looking up all successors of a pair before inserting any gained

@@ -133,7 +133,11 @@ Ancestry::ParentLevel Ancestry::fetch_level(const AncestorRequest& request, Ance
   std::ranges::transform(ranges, range_codes.begin(),
                          [&](RoundRange range) { return range.encode_range(range_length_count_); });
 
-  ParentLevel level{{{}, Buffer<RoundRange>(states.size())}, Buffer<std::uint32_t>(states.size())};
+  // Not one initializer: GCC 12 destroys a nested aggregate with a constant member twice if a later member
+  // throws.
+  ParentLevel level;
+  level.request.ranges.resize(states.size());
+  level.children.resize(states.size());
   level.request.states.reserve(states.size());
   const RoundRange* next_range = ranges.data();
   lookup_.fetch_replies(
