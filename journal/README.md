@@ -76,6 +76,9 @@ in these entries are language models.
 - [Progress](progress.md): telling a working job from a hung one.
 - [Node delays](node-delays.md): naming the nodes that delayed a job.
 - [Time left](time-left.md): where the estimate comes from.
+- [Job tables](job-tables.md): making names and rule tables part of a job's identity without locking it.
+- [Read-back](read-back.md): reading every output before a job completes.
+- [Nightly runs](nightly-runs.md): the states of `nightly.sh`.
 
 ## Storage and membership
 
@@ -96,6 +99,9 @@ in these entries are language models.
 - [etcd load](etcd-load.md): many uploads and waiting clients.
 - [Overload](overload.md): keeping leases on starved cores.
 - [Cut-off node](cut-off-node-holds-transfers.md): releasing the clients of a node that reaches no peers.
+- [Stripes by the worst loss](stripes-by-worst-loss.md): layouts and codes that survive the promised losses.
+- [Majority-side writes](majority-side-writes.md): why a cut-off minority stores nothing.
+- [Jobs of other histories](jobs-of-other-histories.md): adopting the jobs of a fork or a diverged database.
 
 ## Networks and speed
 
