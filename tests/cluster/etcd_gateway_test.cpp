@@ -89,6 +89,17 @@ TEST_F(EtcdGatewayTest, WriteFailsOverFromAnOverloadedMember) {
       gateway.call_method("any", nlohmann::json::object(), {.is_idempotent = false, .attempt_timeout = 60s}));
 }
 
+TEST_F(EtcdGatewayTest, WriteFailsOverFromThePeerListenerOfAnImportingMember) {
+  const FakeMember importing(get_config(0).credentials, 0s, 404, "404 page not found\n");
+  const FakeMember healthy(get_config(0).credentials, 0s);
+  EtcdGateway gateway = make_gateway(importing);
+  gateway.set_endpoints({importing.get_url(), healthy.get_url()}, {});
+  gateway.call_method("any", nlohmann::json::object(),
+                      {.attempt_timeout = 60s, .endpoint = healthy.get_url()});
+  EXPECT_NO_THROW(
+      gateway.call_method("any", nlohmann::json::object(), {.is_idempotent = false, .attempt_timeout = 60s}));
+}
+
 TEST_F(EtcdGatewayTest, TwoVotersDoNotWaitForASilentWitnessOnEachCall) {
   const FakeMember member(get_config(0).credentials, 0s, 200, R"({"members":[{},{},{"isLearner":true}]})");
   EtcdGateway gateway = make_gateway(member);

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "cluster/membership/records.h"
+#include "cluster/provisioning/recovery.h"
 #include "config/node_files.h"
 
 namespace dfamin {
@@ -14,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxSeedCount = 16;
+constexpr auto kAdditionTimeout = 120s;
 constexpr auto kRemovalRetryDuration = 15s;
 /// A removal also stops advancing in an etcd that the other nodes have replaced. Only a publication shows
 /// that.
@@ -82,18 +84,20 @@ bool ClusterAdmin::reconnect_client() {
   return etcd_.generation > previous_generation;
 }
 
-auto ClusterAdmin::repeat_after_rebuild(const auto& operation) {
-  for (;;) {
+auto ClusterAdmin::repeat_after_rebuild(std::chrono::seconds timeout, const auto& operation) {
+  for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPollInterval)) {
     try {
       return operation();
     } catch (const UnavailableError&) {
-      if (!reconnect_client()) throw;
+      // In this order, a rebuild that ends in between shows in the generation.
+      const bool awaits_rebuild = Clock::now() < deadline && is_rebuild_running(directory_);
+      if (!reconnect_client() && !awaits_rebuild) throw;
     }
   }
 }
 
 NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& settings) {
-  return repeat_after_rebuild([&] { return attempt_addition(host, settings); });
+  return repeat_after_rebuild(kAdditionTimeout, [&] { return attempt_addition(host, settings); });
 }
 
 NodeId ClusterAdmin::attempt_addition(const HostEntry& host, const NodeSettings& settings) {
@@ -137,7 +141,7 @@ NodeId ClusterAdmin::attempt_addition(const HostEntry& host, const NodeSettings&
 
 void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout, bool accepts_data_loss) {
   const auto deadline = Clock::now() + timeout;
-  repeat_after_rebuild([&] { begin_removal(node_id, accepts_data_loss); });
+  repeat_after_rebuild(timeout, [&] { begin_removal(node_id, accepts_data_loss); });
   auto publication_time = Clock::now() + kPublicationInterval;
   bool has_failed = false;
   ClusterView view;
@@ -183,8 +187,13 @@ void ClusterAdmin::begin_removal(NodeId node_id, bool accepts_data_loss) {
         (added_node == 0 || node_id > added_node))
       throw InvalidInputError(fmt::format("the cluster has no node {}", node_id));
     if (!accepts_data_loss) require_added_node(view, added_node);
-    if (view.get_healthy_node_ids().size() == (view.is_healthy(node_id) ? 1 : 0))
+    if (view.get_healthy_node_ids().size() == (view.is_healthy(node_id) ? 1 : 0)) {
+      // After a rebuild, the members have yet to register again.
+      const bool has_other_member = std::ranges::any_of(
+          view.nodes, [&](const auto& entry) { return entry.first != node_id && entry.second.is_member(); });
+      if (has_other_member && Clock::now() < deadline) continue;
       throw InvalidInputError(fmt::format("cannot remove node {}: no other node is healthy", node_id));
+    }
     // Concurrent commands must not each rely on the node that the other removes.
     const Transaction removal{
         {compare_no_write_after(prefix, prefix + '~', view.revision)},

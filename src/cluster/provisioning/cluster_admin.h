@@ -27,7 +27,8 @@ class ClusterAdmin {
  private:
   /// Replaces the client. Returns whether the nodes name a later generation than before.
   bool reconnect_client();
-  auto repeat_after_rebuild(const auto& operation);
+  /// Also repeats `operation` during a rebuild, for up to `timeout`.
+  auto repeat_after_rebuild(std::chrono::seconds timeout, const auto& operation);
   NodeId attempt_addition(const HostEntry& host, const NodeSettings& settings);
   void begin_removal(NodeId node_id, bool accepts_data_loss);
   std::vector<NodeAddress> choose_seeds(const ClusterView& view) const;

@@ -113,6 +113,13 @@ std::vector<NodeId> recover_cluster(const ClusterDirectory& directory, const Rec
   }
 }
 
+bool is_rebuild_running(const ClusterDirectory& directory) {
+  Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});
+  const Statuses statuses = call_peers<RebuildStatus>(transport, set_peer_addresses(transport, directory),
+                                                      kRebuildStatusMethod, {}, kCallTimeout);
+  return std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_rebuilding; });
+}
+
 void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout) {
   const auto deadline = Clock::now() + timeout;
   Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});

@@ -15,6 +15,9 @@ struct RecoveryOptions {
 /// nodes that do not answer. Safe to interrupt, to repeat and to run concurrently. Throws UnavailableError.
 std::vector<NodeId> recover_cluster(const ClusterDirectory& directory, const RecoveryOptions& options);
 
+/// Whether a node answers that it is rebuilding etcd.
+bool is_rebuild_running(const ClusterDirectory& directory);
+
 /// Tells the rebooted nodes that their disks were not rolled back, and returns when most nodes have a
 /// publication. Throws UnavailableError after `timeout`.
 void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout);

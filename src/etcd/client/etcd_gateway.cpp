@@ -27,6 +27,8 @@ constexpr auto kQueryTimeout = 1500ms;
 constexpr unsigned kMaxRegressionCount = 20;
 /// Status 429 of a member that lags in applying its log, and so proposes no request.
 constexpr std::string_view kOverloadMessage = "etcdserver: too many requests";
+/// The reply of a peer listener. The importing member of a rebuild has that on its client port.
+constexpr std::string_view kUnknownPathMessage = "404 page not found";
 constexpr const char* kOtherHistoryMessage =
     "the member does not show the history that this node has seen, as if there were no quorum";
 
@@ -52,7 +54,7 @@ std::string describe_failure(const PostResponse& response) {
 bool may_have_been_processed(const PostResponse& response) {
   const std::string cause = describe_failure(response);
   return response.was_sent && cause != "etcdserver: no leader" && cause != kOverloadMessage &&
-         cause != "etcdserver: rpc not supported for learner";
+         cause != "etcdserver: rpc not supported for learner" && !cause.starts_with(kUnknownPathMessage);
 }
 
 std::string explain_failure(const PostResponse& response) {
