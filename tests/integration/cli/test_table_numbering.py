@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from support.file_calls import list_output_calls, trace_command
+from support.known_issues import KnownIssueError, require_promise
 from support.small_automata import write_table, write_text
 
 RULE_IDS = "--labels-are-rule-ids"
@@ -143,6 +144,15 @@ def tables():
     write_table(Path("a.dfa"), [(0, 0, 1), (5, 1, 1)])
     return ["--label-table", write_text(Path("labels.csv"), "label,rule_id\n5,50\n"),
             "--byte-classes", write_text(Path("classes.csv"), "byte,symbol\n97,0\n98,1\n")]
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True)
+def test_csv_table_of_another_night_is_refused(dfamin, tables):
+    dfamin.run("convert", "a.dfa", "-o", "a.dfz", *tables)
+    dfamin.run("minimize", "a.dfz", "-o", "b.dfa")
+    write_text(Path("classes.csv"), "97,1\n98,0\n")
+    process = dfamin.run("run", "b.dfa", write_text(Path("payload"), "a"), *tables, exit_code=None)
+    require_promise(process.returncode == 2, process.stdout)
 
 
 @pytest.mark.parametrize("changed_file, content, check", [
