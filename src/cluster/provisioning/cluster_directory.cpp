@@ -66,6 +66,9 @@ fs::path get_authority_key_file(const fs::path& directory) { return directory / 
 
 fs::path get_retired_nodes_file(const fs::path& directory) { return directory / "retired-nodes"; }
 
+/// The first file of a new cluster. Its last step renames it to client.toml, so no complete cluster has it.
+fs::path get_creation_marker(const fs::path& directory) { return directory / "client.toml.incomplete"; }
+
 std::set<NodeId> list_node_ids(const fs::path& directory) {
   constexpr std::string_view kPrefix = "node-";
   std::set<NodeId> node_ids;
@@ -121,8 +124,13 @@ std::map<NodeId, NodeConfig> ClusterDirectory::load_nodes() const {
 
 void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
                                       const NodeSettings& settings) const {
-  if (has_cluster() || fs::exists(get_authority_key_file(path_)) ||
-      (fs::exists(path_) && !list_node_ids(path_).empty())) {
+  const std::set<NodeId> earlier_ids = fs::exists(path_) ? list_node_ids(path_) : std::set<NodeId>();
+  const auto has_started = [&](NodeId node_id) {
+    return fs::exists(NodeFiles(load_node_config(get_node_config_file(node_id))).lock);
+  };
+  if (has_cluster() || (fs::exists(get_creation_marker(path_))
+                            ? std::ranges::any_of(earlier_ids, has_started)
+                            : fs::exists(get_authority_key_file(path_)) || !earlier_ids.empty())) {
     throw InvalidInputError(fmt::format("{} already holds a cluster or some of its files", path_.string()));
   }
   PortAllocator ports;
@@ -149,6 +157,11 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
   }
 
   create_private_directory(path_);
+  write_file_atomically(get_creation_marker(path_), "", kPrivateFileMode);
+  for (const NodeId node_id : earlier_ids) {  // The interrupted command may have had more hosts.
+    fs::remove(get_node_config_file(node_id));
+    sync_directory(get_node_directory(node_id));
+  }
   const CertifiedKey authority = generate_certificate_authority(config.cluster_name);
   const TransportCredentials files = get_operator_credentials();
   write_certified_key(authority, files.ca_file, get_authority_key_file(path_));
@@ -262,7 +275,14 @@ void ClusterDirectory::write_client_config(NodeId added_node) const {
     client.token = node.tokens.client.front();
   }
   client.added_node = std::max(added_node, read_added_node());
-  save_client_config(client, get_client_config_file());
+  const fs::path marker = get_creation_marker(path_);
+  if (fs::exists(marker)) {
+    save_client_config(client, marker);
+    fs::rename(marker, get_client_config_file());
+    sync_directory(path_);
+  } else {
+    save_client_config(client, get_client_config_file());
+  }
 }
 
 }  // namespace dfamin

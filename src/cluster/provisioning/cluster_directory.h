@@ -43,7 +43,8 @@ class ClusterDirectory {
   std::map<NodeId, NodeConfig> load_nodes() const;
 
   /// Generates a cluster with one node per entry. Throws InvalidInputError, and writes nothing, if the
-  /// directory already holds a cluster or some of its files, or if ports conflict.
+  /// directory already holds a cluster or some of its files, or if ports conflict. It replaces the files of
+  /// an interrupted call, unless a node has started from them.
   void create_cluster(const std::vector<HostEntry>& hosts, const NodeSettings& settings) const;
 
   /// Generates the directory of one more node. Throws InvalidInputError if its port is taken, or if the
