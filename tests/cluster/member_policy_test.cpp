@@ -2,6 +2,7 @@
 // their disks, and members exit, hang and are damaged.
 #include "etcd/supervisor/member_policy.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -193,6 +194,18 @@ TEST(MemberPolicyTest, ContradictionAdvancesTheNextScrub) {
   policy.advance_scrub(time + 10s);
   policy.advance_scrub(time + 12s);
   EXPECT_TRUE(policy.begin_scrub(time + 13s));
+}
+
+TEST(MemberPolicyTest, SlowMemberIsNotKilledBeforeItsFirstAnswer) {
+  constexpr auto kAnswerDuration = 2s;
+  MemberPolicy policy({});
+  bool is_killed = false;
+  for (Clock::time_point now; !is_killed && policy.get_status_timeout() < kAnswerDuration;) {
+    now += policy.get_status_timeout();
+    is_killed = policy.observe_silence(/*is_connected=*/true, now).kind != RunningAction::kContinue;
+  }
+  // A known issue, so the expectation must fail.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_killed), "is_killed");
 }
 
 }  // namespace

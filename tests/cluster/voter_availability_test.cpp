@@ -1,6 +1,7 @@
 #include "cluster/membership/voter_availability.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace dfamin {
 namespace {
@@ -87,6 +88,32 @@ TEST_F(VoterAvailabilityTest, EachAbandonedJoinExtendsTheTimeoutForTenMinutes) {
   view_.desired_voters = {0, 1, 2};
   EXPECT_THAT(list_unavailable_nodes(63s + 10min), IsEmpty());
   EXPECT_EQ(availability_.get_join_timeout(view_), 20s);
+}
+
+/// In each step one desired node joins. A removal takes about four times as long.
+TEST_F(VoterAvailabilityTest, RegistrationsAfterARebuildLeaveAtMostOneExtraVoter) {
+  constexpr NodeId kNodeCount = 1000;
+  constexpr NodeId kRegistrationsPerStep = 20;
+  constexpr NodeId kStepsPerRemoval = 4;
+  view_.desired_voters = {0};
+  members_ = {{0, false, true}};
+  std::size_t max_voter_count = 0;
+  for (NodeId step = 1; step <= kNodeCount / kRegistrationsPerStep; ++step) {
+    for (NodeId node_id = 0; node_id < kNodeCount; ++node_id)
+      view_.nodes[node_id].alive = node_id < step * kRegistrationsPerStep;
+    view_.desired_voters =
+        select_voters(availability_.list_candidates(view_, members_, Clock::time_point(step * 700ms)));
+    const auto joiner = std::ranges::find_if(view_.desired_voters, [&](NodeId node_id) {
+      return std::ranges::count(members_, node_id, &MemberState::node_id) == 0;
+    });
+    if (joiner != view_.desired_voters.end()) members_.push_back({*joiner, false, true});
+    max_voter_count = std::max(max_voter_count, members_.size());
+    const std::optional<std::size_t> index = plan_member_removal(members_, view_.desired_voters);
+    if (index && step % kStepsPerRemoval == 0)
+      members_.erase(members_.begin() + static_cast<std::ptrdiff_t>(*index));
+  }
+  // A known issue, so the expectation must fail.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_voter_count, kMaxVoterCount + 1), "max_voter_count");
 }
 
 }  // namespace

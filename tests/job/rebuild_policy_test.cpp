@@ -1,6 +1,9 @@
 #include "node/rebuild_policy.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include "cluster/membership/outage_timers.h"
 
 namespace dfamin {
 namespace {
@@ -9,7 +12,8 @@ using namespace std::chrono_literals;
 
 /// A letter for each voter: voting, damaged, running without a leader (n), empty, rebooted or silent (-).
 std::chrono::seconds choose_timeout(std::string_view states, std::size_t current_count = 0,
-                                    std::int64_t unpublished_rebuild_count = 0) {
+                                    std::int64_t unpublished_rebuild_count = 0,
+                                    Clock::duration base_timeout = 20s) {
   StallSurvey survey{
       .voters = {.addresses = std::vector<NodeAddress>(states.size()), .current_count = current_count},
       .unpublished_rebuild_count = unpublished_rebuild_count};
@@ -22,7 +26,7 @@ std::chrono::seconds choose_timeout(std::string_view states, std::size_t current
     report.is_damaged = state == 'd';
     report.is_voting = state == 'v' || report.is_damaged;
   }
-  return std::chrono::duration_cast<std::chrono::seconds>(choose_stall_timeout(survey, 20s));
+  return std::chrono::duration_cast<std::chrono::seconds>(choose_stall_timeout(survey, base_timeout));
 }
 
 TEST(RebuildPolicyTest, WaitsLongestForAnEtcdThatShowsNoFault) {
@@ -69,6 +73,14 @@ TEST(RebuildPolicyTest, CandidateWithTheFewestFailuresGoesFirst) {
 TEST(RebuildPolicyTest, FirstMemberOfAnyMajorityAsksWithinTheTimeout) {
   for (const std::size_t member_count : {1, 31, 400, 1000})
     EXPECT_LE(get_survey_delay(member_count / 2, member_count), 20s);
+}
+
+TEST(RebuildPolicyTest, LargestClusterHasHalfAMinuteLeftForItsRebuild) {
+  NodeConfig config;
+  config.failure_timeout = 10s;  // As `cluster init` sets it for 1,000 hosts.
+  const std::chrono::seconds timeout = choose_timeout("nnnn-----", 9, 0, get_replacement_delay(config));
+  // A known issue, so the expectation must fail.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(timeout, 30s), "timeout");
 }
 
 }  // namespace

@@ -1,8 +1,9 @@
 """`cluster add` and `cluster remove` succeed only once no tolerated fault can undo or need their change."""
 
 import signal
+import socket
 import subprocess
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from support.local_cluster import TIMEOUT_SECONDS, wait_until
 from support.machine_cluster import MachineCluster
@@ -60,6 +61,23 @@ def test_addition_avoids_the_etcd_of_a_minority(tmp_path):
             cluster.run_operator("add", cluster.get_host(11))
         wait_until(lambda: all(cluster.get_job_code("job", node_id) == 404 for node_id in range(11)))
         wait_until(lambda: get_node_states(cluster).get(11) == "never-started")
+
+
+def test_commands_find_the_voters_behind_many_silent_nodes(tmp_path):
+    """Node 0 is the only seed. Asking the silent nodes in turn takes longer than a command's timeout."""
+    silent_ids, voter_ids = range(32), [32, 33]
+    with MachineCluster(tmp_path, 1) as cluster, ExitStack() as listeners:
+        cluster.start_all()
+        cluster.add_nodes(34)
+        cluster.start_processes(voter_ids)
+        wait_until(lambda: list_voters(cluster) == [0, *voter_ids])
+        cluster.stop_processes([0])
+        wait_until(lambda: all(cluster.get_job_code("job", node_id) == 404 for node_id in voter_ids))
+        for node_id in silent_ids:
+            for port in (7401, 7402):  # The peer port and etcd's client port.
+                listeners.enter_context(socket.create_server((cluster.get_host(node_id), port)))
+        for command, argument in (("add", cluster.get_host(34)), ("remove", 1)):
+            wait_until(lambda: cluster.run_operator(command, argument, exit_code=None).returncode == 0)
 
 
 def test_removal_waits_while_the_majority_needs_the_node(tmp_path):
