@@ -3,15 +3,8 @@
 import signal
 from pathlib import Path
 
-from support.job_steps import get_lowest_resumed_round, list_fault_causes, wait_for_status
+from support.job_steps import get_lowest_resumed_round, hold_job, list_fault_causes, wait_for_status
 from support.local_cluster import wait_until
-from support.pause_points import JobPause
-
-
-def hold_job(cluster, name, input_file, *options, **condition):
-    pause = JobPause(name, **condition)
-    cluster.run("submit", name, input_file, *options)
-    return pause, pause.wait_until_reached(cluster)
 
 
 def has_process_ended(process_id):

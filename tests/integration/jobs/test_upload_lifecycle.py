@@ -7,25 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.api_requests import post_json
+from support.clock_step import make_clock_step
 from support.cluster_steps import erase_fragments, restart_with_setting
-from support.local_cluster import run_program, wait_until
+from support.local_cluster import wait_until
 from support.part_files import encode_table, write_parts
 from support.pause_points import JobPause
 from support.upload_segments import PART, STATE_COUNT, STORAGE_TIMEOUT_SECONDS, send_segment
-
-
-# Adds 25 hours to the wall clock while the file $CLOCK_STEP_FILE exists.
-CLOCK_SOURCE = """
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec* time) {
-  const int result = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_REALTIME && access(getenv("CLOCK_STEP_FILE"), F_OK) == 0) time->tv_sec += 25 * 3600;
-  return result;
-}
-"""
 
 
 @pytest.mark.parametrize(("states", "status"), [([3, 0, 2, 1], 200), ([3, 3, 2, 1], 400), ([3, 0, 3, 1], 400),
@@ -134,14 +121,10 @@ def test_unreachable_result_is_refused_without_a_read(start_cluster, small_input
 
 
 def test_clock_step_expires_no_upload(start_cluster, small_input, tmp_path):
-    (tmp_path / "clock.c").write_text(CLOCK_SOURCE)
-    run_program("cc", "-shared", "-fPIC", tmp_path / "clock.c", "-o", tmp_path / "clock.so")
     cluster = start_cluster(1)
     cluster.run("upload", "job", small_input)
     cluster.stop_nodes()
-    (tmp_path / "step").touch()
-    cluster.environment.update(LD_PRELOAD=str(tmp_path / "clock.so"), CLOCK_STEP_FILE=str(tmp_path / "step"),
-                               ASAN_OPTIONS="verify_asan_link_order=0")
+    cluster.environment.update(make_clock_step(tmp_path / "step"))
     cluster.start_nodes()
     time.sleep(6)  # The coordinator looks for idle uploads every 2 s.
     cluster.run("submit", "job", "--wait", *cluster.make_digest_option(small_input))

@@ -50,6 +50,12 @@ def get_lowest_resumed_round(status, earlier_status=None):
     return min(recovery["resumed_from_round"] for recovery in list_new_recoveries(status, earlier_status))
 
 
+def hold_job(cluster, name, input_file, *options, **condition):
+    pause = JobPause(name, **condition)
+    cluster.run("submit", name, input_file, *options)
+    return pause, pause.wait_until_reached(cluster)
+
+
 @contextmanager
 def hold_deep_job(cluster, deep_input, expected_result):
     """Yields the status of a job that has committed half of its rounds, and is held there."""

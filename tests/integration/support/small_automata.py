@@ -1,6 +1,8 @@
 """Automata as lists of rows. A row is a label followed by one target per symbol."""
 
+import array
 import struct
+from collections.abc import Iterable
 from pathlib import Path
 
 Rows = list[tuple[int, ...]]
@@ -16,6 +18,18 @@ LABELS = "state,label\n0,0\n1,1\n2,0\n"
 def write_table(path: Path, rows: Rows, start_state: int = 0) -> Path:
     header = HEADER.pack(b"DFATABLE", 1, len(rows[0]) - 1, len(rows), start_state, 0, len(rows))
     path.write_bytes(header + b"".join(struct.pack(f"<{len(row)}I", *row) for row in rows))
+    return path
+
+
+def write_columns(path: Path, *columns: Iterable[int]) -> Path:
+    """For large automata. The first column has the labels, and each other one the targets of a symbol."""
+    arrays = [array.array("I", iter(column)) for column in columns]
+    state_count, table = len(arrays[0]), arrays[0] * len(arrays)
+    for index, column in enumerate(arrays):
+        table[index::len(arrays)] = column
+    with path.open("wb") as file:
+        file.write(HEADER.pack(b"DFATABLE", 1, len(arrays) - 1, state_count, 0, 0, state_count))
+        table.tofile(file)
     return path
 
 

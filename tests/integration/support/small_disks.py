@@ -13,9 +13,10 @@ RESERVE_MIB = 16
 MOUNT_SCRIPT = 'for path; do mount -t tmpfs -o "size=$0" none "$path" || exit; done; echo mounted; read -r _'
 
 
-def set_node_option(cluster: MachineCluster, key: str, value: int) -> None:
-    """Call it before the first start."""
-    for path in cluster.directory.glob("node-*/node.toml"):
+def set_node_option(cluster: MachineCluster, key: str, value: int, node_ids: Sequence[int] = ()) -> None:
+    """Call it before the first start. `node_ids` defaults to all nodes."""
+    for node_id in node_ids or range(cluster.node_count):
+        path = cluster.directory / f"node-{node_id}/node.toml"
         lines = [line for line in path.read_text().splitlines() if not line.startswith(f"{key} =")]
         path.write_text("\n".join([f"{key} = {value}", *lines, ""]))
 
