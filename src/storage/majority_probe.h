@@ -23,15 +23,24 @@ class MajorityProbe {
   /// `on_confirmation` takes.
   void start_probe(const std::set<NodeId>& usable_nodes, std::set<NodeId> unusable_nodes);
 
-  /// Returns the `unusable_nodes` of the last successful probe, or none if it is older than `max_age`.
-  std::set<NodeId> get_confirmed_outage(Clock::duration max_age) const;
+  /// Returns those `unusable_nodes` of the last successful probe that are still unusable, or none if it is
+  /// older than `max_age`. Revokes the confirmation if too few of its `usable_nodes` are still usable.
+  std::set<NodeId> get_confirmed_outage(Clock::duration max_age,
+                                        const std::function<bool(NodeId)>& is_usable);
 
  private:
+  struct Sides {
+    std::set<NodeId> usable_nodes;
+    std::set<NodeId> unusable_nodes;
+
+    std::size_t get_majority_size() const { return (usable_nodes.size() + unusable_nodes.size()) / 2 + 1; }
+  };
+
   const std::function<void()> on_confirmation_;
-  mutable std::mutex mutex_;  ///< Guards this group of members.
+  std::mutex mutex_;  ///< Guards this group of members.
   Clock::time_point next_probe_time_{};
   Clock::time_point confirmation_time_{};
-  std::set<NodeId> confirmed_outage_;
+  Sides confirmed_sides_;
 
   CallScope calls_;
 };

@@ -295,7 +295,7 @@ std::optional<WritePlan> SegmentWriter::plan_attempt(const Write& write, const P
                        [&](NodeId node) { return is_usable(node, view); },
                        write.session->epoch_number};
   const auto count_surplus = [&](Clock::duration max_confirmation_age) {
-    request.confirmed_outage = get_confirmed_outage(view, max_confirmation_age);
+    request.confirmed_outage = majority_probe_.get_confirmed_outage(max_confirmation_age, request.is_usable);
     return count_surplus_holders(placement, request);
   };
   // Without a surplus, the write would wait for its slowest holder.
@@ -308,23 +308,6 @@ std::optional<WritePlan> SegmentWriter::plan_attempt(const Write& write, const P
   }
   if (write.attempts.size() >= kMaxAttemptCount) request.is_usable = [](NodeId) { return false; };
   return plan_write(placement, request);
-}
-
-std::set<NodeId> SegmentWriter::get_confirmed_outage(const PlacementView& view, Clock::duration max_age) {
-  std::set<NodeId> outage =
-      majority_probe_.get_confirmed_outage(std::min(max_age, Clock::now() - revocation_time_));
-  if (outage.empty()) return {};
-  const Topology members = view.placement->get_roster().list_members();
-  const std::size_t confirming_count = std::ranges::count_if(members, [&](const auto& member) {
-    return !outage.contains(member.first) && is_usable(member.first, view);
-  });
-  if (2 * confirming_count <= members.size()) {
-    // The end of a backoff must not revive the confirmation.
-    revocation_time_ = Clock::now();
-    return {};
-  }
-  std::erase_if(outage, [&](NodeId node) { return is_usable(node, view); });
-  return outage;
 }
 
 void SegmentWriter::probe_majority(const PlacementView& view, Lock& lock) {

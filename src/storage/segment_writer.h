@@ -71,9 +71,6 @@ class SegmentWriter {
   bool is_usable(NodeId node, const PlacementView& view) const;
   /// Returns nothing while this node may be in a cut-off minority.
   std::optional<WritePlan> plan_attempt(const Write& write, const PlacementView& view);
-  /// Returns the unusable nodes of a confirmed outage. Revokes the confirmation if the other usable nodes are
-  /// no majority of the members.
-  std::set<NodeId> get_confirmed_outage(const PlacementView& view, Clock::duration max_age);
   void probe_majority(const PlacementView& view, Lock& lock);
   void wake_loop();
   void send_fragments(const std::shared_ptr<Write>& write, Lock& lock);
@@ -95,7 +92,6 @@ class SegmentWriter {
   std::condition_variable capacity_available_;
   bool has_new_event_ = false;  ///< The loop should not wait for its next poll.
   bool needs_majority_probe_ = false;
-  Clock::time_point revocation_time_{};  ///< Earlier confirmations of an outage are void.
   /// For large and for small segments, so that each kind rotates evenly over the holders, and for
   /// checkpoints, whose IDs show their order.
   std::array<std::uint64_t, 3> next_segment_ids_;

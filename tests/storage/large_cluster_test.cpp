@@ -11,6 +11,8 @@ class LargeClusterTest : public testing::Test {
  protected:
   static constexpr NodeId kNodeCount = 32;
 
+  void SetUp() override { ASSERT_TRUE(wait_for_redundancy()); }
+
   bool wait_for_redundancy() {
     return wait_until([&] { return cluster.is_fully_redundant(); });
   }
@@ -23,7 +25,6 @@ class LargeClusterTest : public testing::Test {
 
   /// Node 0 has the view of a minority: all other nodes than `running_nodes` have lost their leases.
   void expect_no_write_without_majority(const std::set<NodeId>& running_nodes) {
-    ASSERT_TRUE(wait_for_redundancy());
     for (NodeId node = 0; node < kNodeCount; ++node) {
       if (!running_nodes.contains(node)) cluster.fail_node(node);
     }
@@ -60,8 +61,13 @@ TEST_F(LargeClusterTest, ExactHalfCompletesNoWrite) {
   expect_no_write_without_majority(make_node_range(0, kNodeCount / 2));
 }
 
+TEST_F(LargeClusterTest, SideThatIsCutOffInTwoStepsCompletesNoWrite) {
+  for (NodeId node = kNodeCount / 2 + 1; node < kNodeCount; ++node) cluster.fail_node(node);
+  stored.write_segments(*cluster.open_store(0), {100, 200'000});
+  expect_no_write_without_majority(make_node_range(0, kNodeCount / 2));
+}
+
 TEST_F(LargeClusterTest, MinorityWithAlmostAWholeStripeCompletesNoWrite) {
-  ASSERT_TRUE(wait_for_redundancy());
   std::vector<NodeId> holders = cluster.load_placement().get_stripes(1).at(0).list_holders();
   std::ranges::sort(holders);
   ASSERT_EQ(holders.front(), 0);
@@ -69,7 +75,6 @@ TEST_F(LargeClusterTest, MinorityWithAlmostAWholeStripeCompletesNoWrite) {
 }
 
 TEST_F(LargeClusterTest, MinorityThatTakesAllNodesForHealthyCompletesNoWrite) {
-  ASSERT_TRUE(wait_for_redundancy());
   for (NodeId node = 15; node < kNodeCount; ++node) cluster.stop_node(node);
   std::vector<std::future<SegmentRef>> writes;
   for (std::uint64_t seed = 0; seed < 16; ++seed) {
