@@ -1,11 +1,16 @@
 """Faults around the upgrade from 0.4.0 and earlier, when only etcd has the job records."""
 
 import base64
+import bisect
 import os
 import re
 import shutil
 import signal
+import struct
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 from support.cluster_steps import replace_directory
@@ -14,6 +19,7 @@ from support.etcd_faults import flip_last_bit, occupy_etcd_port, raise_etcd_revi
 from support.job_steps import assert_downloads, list_jobs
 from support.local_cluster import BINARY, PROJECT_DIRECTORY, run_program, wait_until
 from support.machine_cluster import MachineCluster
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 OLD_BINARY = find_release_binary("0.4.0")
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason=MISSING_BINARY_MESSAGE)
@@ -44,6 +50,30 @@ def wait_for_results(cluster, *names):
     """Until they are rescued, the jobs are absent or unfinished. One answer must have all of them."""
     wait_until(lambda: {name for name, (_, state) in list_jobs(cluster).items() if state == "complete"}
                >= set(names))
+    for name in names:
+        assert_has_job(cluster, name)
+
+
+@contextmanager
+def assert_jobs_stay_present(cluster, names, node_ids):
+    """Polls each node during the block and once after it. A node may be unavailable, but must deny no job."""
+    has_ended = threading.Event()
+
+    def poll_node(node_id):
+        is_last_poll = False
+        while not is_last_poll:
+            is_last_poll = has_ended.wait(0.05)
+            for name in names:
+                assert cluster.get_job_code(name, node_id) in (0, 200, 503), f"node {node_id} denies {name}"
+
+    with ThreadPoolExecutor(len(node_ids)) as executor:
+        polls = [executor.submit(poll_node, node_id) for node_id in node_ids]
+        try:
+            yield
+        finally:
+            has_ended.set()
+    for poll in polls:
+        poll.result()
     for name in names:
         assert_has_job(cluster, name)
 
@@ -189,9 +219,13 @@ def test_survivor_of_an_abandoned_recovery_joins_the_upgraded_cluster(tmp_path, 
     with MachineCluster(tmp_path, 3) as cluster:
         abandon_recovery(cluster, small_input, removed_nodes)
         cluster.start_processes([1, 2])
+        assert_has_job(cluster, "job")
         cluster.run("submit", "upgraded", small_input, "--wait")
-        cluster.start_all()
-        wait_for_results(cluster, "job", "upgraded", *(["survivor"] if removed_nodes else []))
+        # A survivor that has removed the others is a cluster of its own until it finds them.
+        with assert_jobs_stay_present(cluster, ["job", "upgraded"], removed_nodes or range(3)):
+            cluster.start_all()
+            if removed_nodes:
+                wait_for_results(cluster, "survivor")
 
 
 def test_nodes_that_an_abandoned_recovery_has_removed_restore_their_job(tmp_path, small_input):
@@ -232,8 +266,13 @@ def test_side_of_an_abandoned_recovery_that_the_operator_discards_loses_no_job(t
         for node_id in discarded_nodes:
             (cluster.get_machine(node_id) / "data/etcd/superseded").touch()
             (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
-        cluster.start_all()
-        wait_for_results(cluster, "job")
+        if discarded_nodes == [0]:
+            with assert_jobs_stay_present(cluster, ["job"], range(3)):
+                wait_until(lambda: cluster.get_job_code("job", 1) == 200)
+                cluster.start_all()
+        else:
+            cluster.start_all()
+            wait_for_results(cluster, "job")
 
 
 def test_voter_that_is_restored_during_a_rolling_upgrade_loses_no_job(tmp_path, small_input):
@@ -289,6 +328,37 @@ def test_backup_of_the_old_release_is_restored_after_a_rebuild(tmp_path, small_i
         for node_id in range(3):
             replace_directory(tmp_path / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
         cluster.start_all()
+        assert_has_job(cluster, "job")
+
+
+def fill_placement_log(cluster):
+    """Appends events without an effect to the last version, until etcd refuses the size."""
+    key = b"mirrored/storage/placement"
+    request = {"key": base64.b64encode(key).decode()}
+    # Without the checksum. See src/etcd/client/etcd_codec.cpp.
+    log = base64.b64decode(cluster.call_etcd(0, "kv/range", request)["kvs"][0]["value"])[:-16]
+    format_version, event_count = struct.unpack_from("<IQ", log)
+    event = log[-20:-16] + struct.pack("<4I", 9, 0, 0, 0)  # See PlacementEvent::Kind::kUnmarkFull.
+
+    def is_refused(added_count):
+        value = struct.pack("<IQ", format_version, event_count + added_count) + log[12:] + added_count * event
+        value += xxh3_64_hexdigest(value, xxh3_64_intdigest(key)).encode()
+        return not cluster.call_etcd(0, "kv/put", {**request, "value": base64.b64encode(value).decode()})
+
+    assert 78_000 < bisect.bisect_left(range(80_000), True, key=is_refused) < 80_000
+
+
+def test_full_placement_log_adopts_the_current_layout(tmp_path, small_input):
+    """Until then, no cluster is fully redundant, and one of over 31 nodes stores nothing."""
+    with MachineCluster(tmp_path, 1) as cluster:
+        start_old_release(cluster)
+        complete_old_job(cluster, "job", small_input)
+        fill_placement_log(cluster)
+        cluster.stop_processes([0], signal.SIGTERM)
+        cluster.node_binary = BINARY
+        cluster.start_all()
+        assert "storage placement changed" in cluster.read_log(0).rpartition("node_started")[2]
+        cluster.run("submit", "upgraded", small_input, "--wait")
         assert_has_job(cluster, "job")
 
 
