@@ -220,7 +220,9 @@ paths:
           schema: {enum: [0, 1], default: 0}
         - name: current_client
           in: query
-          description: With 1, the client sends `result_digest` and `submission` whenever they apply. Otherwise a submission may have to confirm the parts or tables.
+          description: >-
+            With 1, the client sends `result_digest` and `submission` whenever they apply. Otherwise a submission may have to confirm the parts or tables.
+            It also gets 410 instead of 422 or 503 if data that it has sent is unreadable, and then sends that again.
           schema: {enum: [0, 1], default: 0}
         - {name: has_job_id, in: query, description: 1 if the submission has a `job_id`., schema: {enum: [0, 1], default: 0}}
         - {name: expect_input_digest, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}}

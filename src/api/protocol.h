@@ -29,6 +29,7 @@ inline constexpr unsigned kForbidden = 403;
 inline constexpr unsigned kNotFound = 404;
 inline constexpr unsigned kMethodNotAllowed = 405;
 inline constexpr unsigned kConflict = 409;
+inline constexpr unsigned kGone = 410;
 inline constexpr unsigned kLengthRequired = 411;
 inline constexpr unsigned kContentTooLarge = 413;
 inline constexpr unsigned kUnprocessableContent = 422;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/resend_policy.h"
 #include "client/upload_check.h"
 #include "shardfile/keyed_hash.h"
 #include "shardfile/shard_segments.h"
@@ -106,9 +107,15 @@ UploadSummary upload_shards(ApiClient& client, const std::string& name, std::spa
   UploadCheck check(client, name, std::move(files));
   check.find_and_check_job(options.expected.job_id, options.observe_job_id);
   options.check_job(check.get_result());
-  ShardUploader uploader(client, name, check, options, observe);
-  for (const ShardFile& shard : shards) uploader.upload_file(shard);
-  return uploader.finish_upload();
+  for (ResendPolicy resend_policy;;) {
+    ShardUploader uploader(client, name, check, options, observe);
+    try {
+      for (const ShardFile& shard : shards) uploader.upload_file(shard);
+      return uploader.finish_upload();
+    } catch (const HttpError& error) {
+      if (!resend_policy.prepare_resend(error, check)) throw;
+    }
+  }
 }
 
 }  // namespace dfamin

@@ -8,6 +8,7 @@
 #include "api/part_ranges.h"
 #include "automaton/digest.h"
 #include "base/machine.h"
+#include "client/resend_policy.h"
 #include "client/upload_check.h"
 #include "rows/dispatch.h"
 
@@ -262,7 +263,7 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span
     if (!check.is_stored(get_part_range(part))) append_to_runs(new_runs, get_part_range(part));
   }
   validate_part_count(name, check.get_result().part_count + new_runs.size());
-  for (;;) {
+  for (ResendPolicy resend_policy;;) {
     Uploader uploader(client, name, check, options, job.piece_version, observe);
     try {
       for (const Part& part : parts) uploader.upload_part(part, options.thread_count);
@@ -270,6 +271,8 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span
     } catch (const JobConflictError&) {
       // Another client may have finished some members of a group, with the same rows.
       if (!uploader.has_begun() || !check.check_job(check.get_result().job_id)) throw;
+    } catch (const HttpError& error) {
+      if (!resend_policy.prepare_resend(error, check)) throw;
     }
   }
 }

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/record_codec.h"
 #include "client/download.h"
+#include "client/resend_policy.h"
 #include "client/upload.h"
 #include "rows/input_segments.h"
 #include "rows/part_writer.h"
@@ -114,6 +115,29 @@ TEST_F(TransferTest, ResumedUploadSkipsOnlySegmentsWithAMatchingReceipt) {
 
   EXPECT_EQ(upload_parts(client, "job", parts, {kThreadCount}, ignore_progress).skipped_bytes,
             segments[1].content.size());
+}
+
+TEST_F(TransferTest, UploadSendsUnreadableSegmentsAgain) {
+  std::atomic<unsigned> lost_upload_count = 0;
+  std::atomic<std::size_t> stored_count = 0;
+  ON_CALL(service, begin_upload).WillByDefault(Return(UploadSession{kJobId, false, {}, kHashKey}));
+  ON_CALL(service, store_segment).WillByDefault([&](Unused, Unused, Unused, Unused, const Bytes& segment) {
+    ++stored_count;
+    return make_receipt(segment);
+  });
+  ON_CALL(service, finish_parts).WillByDefault([&](Unused, Unused, Unused) {
+    if (stored_count <= lost_upload_count * segments.size())
+      throw HttpError(http_status::kGone, "a segment is unreadable");
+  });
+  const auto run_upload = [&](unsigned loss_count) {
+    lost_upload_count = loss_count;
+    stored_count = 0;
+    upload_parts(client, "job", parts, {kThreadCount}, ignore_progress);
+  };
+
+  EXPECT_NO_THROW(run_upload(1));
+  EXPECT_THROW(run_upload(1000), HttpError);
+  EXPECT_GE(stored_count, (1 + ResendPolicy::kMaxResendCount) * segments.size());
 }
 
 TEST_F(TransferTest, DownloadRestoresTheFile) {

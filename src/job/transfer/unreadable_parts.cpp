@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "api/job_service.h"
+#include "api/protocol.h"
 #include "job/records/symbol_store.h"
 
 namespace dfamin {
@@ -68,19 +69,21 @@ Readability probe_symbols(EtcdClient& etcd, JobStore& store, const Job& job, con
   return segment.size == 0 ? Readability::kReadable : store.probe_segments({&segment, 1});
 }
 
-void require_readable_upload(Readability readability, std::string_view subject) {
-  if (readability == Readability::kLost)
-    throw JobRefusedError(
-        fmt::format("{} is lost with a removed node or failed disks; repeat the upload", subject));
-  if (readability != Readability::kReadable)
-    throw UnavailableError(fmt::format(
-        "{} is unreadable without nodes that are down; start them, or repeat the upload", subject));
+void require_readable_upload(Readability readability, std::string_view subject, bool client_resends) {
+  if (readability == Readability::kReadable) return;
+  const bool is_lost = readability == Readability::kLost;
+  const std::string message = fmt::format("{} is {} repeat the upload", subject,
+                                          is_lost ? "lost with a removed node or failed disks;"
+                                                  : "unreadable without nodes that are down; start them, or");
+  if (client_resends) throw HttpError(http_status::kGone, message);
+  if (is_lost) throw JobRefusedError(message);
+  throw UnavailableError(message);
 }
 
 void require_readable_symbols(EtcdClient& etcd, JobStore& store, const Job& job,
-                              const std::string& symbol_hash) {
+                              const std::string& symbol_hash, bool client_resends) {
   require_readable_upload(probe_symbols(etcd, store, job, symbol_hash),
-                          "the copy of the symbol names and tables");
+                          "the copy of the symbol names and tables", client_resends);
 }
 
 }  // namespace dfamin

@@ -26,11 +26,12 @@ Readability probe_parts(JobStore& store, std::span<const PartRecord> parts, Data
 Readability probe_symbols(EtcdClient& etcd, JobStore& store, const Job& job, const std::string& symbol_hash);
 
 /// For uploaded data that a repeated upload replaces. Throws JobRefusedError if it is lost, and
-/// UnavailableError if it is unreachable. The messages begin with `subject`.
-void require_readable_upload(Readability readability, std::string_view subject);
+/// UnavailableError if it is unreachable. With `client_resends`, throws an HttpError with status 410 in both
+/// cases, which makes the client send the data again. The messages begin with `subject`.
+void require_readable_upload(Readability readability, std::string_view subject, bool client_resends = false);
 
 /// Applies require_readable_upload to the result of probe_symbols.
 void require_readable_symbols(EtcdClient& etcd, JobStore& store, const Job& job,
-                              const std::string& symbol_hash);
+                              const std::string& symbol_hash, bool client_resends = false);
 
 }  // namespace dfamin

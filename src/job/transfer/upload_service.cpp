@@ -239,7 +239,8 @@ RowHashKey UploadService::get_hash_key(const Job& job) {
   return hash_keys_[job.id] = key;
 }
 
-void UploadService::assemble_records(const Job& job, const PartList& parts, RecordMap& records) const {
+void UploadService::assemble_records(const Job& job, const PartList& parts, const FinishOptions& options,
+                                     RecordMap& records) const {
   const auto store = stores_.open_store(job, Retention::kInput);
   std::vector<std::pair<PartRecord*, std::future<SegmentRef>>> writes;
   std::vector<SegmentRef> references;
@@ -258,7 +259,8 @@ void UploadService::assemble_records(const Job& job, const PartList& parts, Reco
   write_members(*store, new_records);
   for (auto& [record, write] : writes) record->manifest = write.get();
   if (needs_upload_probe())
-    require_readable_upload(store->probe_segments(references), "a segment of this upload");
+    require_readable_upload(store->probe_segments(references), "a segment of this upload",
+                            options.is_current_client);
 }
 
 bool UploadService::needs_upload_probe() const {
@@ -282,9 +284,9 @@ void UploadService::record_parts(Job& job, const PartList& parts, const FinishOp
     require_stored_symbols(node_.etcd, job, options.symbol_hash);
   if (!options.symbol_hash.empty() && (adds_names || !is_sealed) && needs_upload_probe())
     require_readable_symbols(node_.etcd, *stores_.open_store(job, Retention::kResult), job,
-                             options.symbol_hash);
-  assemble_records(job, selected.parts, records);
-  assemble_records(job, selected.replacements, records);
+                             options.symbol_hash, options.is_current_client);
+  assemble_records(job, selected.parts, options, records);
+  assemble_records(job, selected.replacements, options, records);
   for (const FinishedPart* part : selected.replacements)
     coordinator_.run_action(job, ReplacePart{records.at(part->range.first_state)});
   std::vector<PartRecord> new_records;

@@ -36,7 +36,8 @@ class UploadService {
                                                UploadReply reply) const;
   RowHashKey get_hash_key(const Job& job);
   /// Adds those of `parts` that `records` lacks, with durable manifests and member lists.
-  void assemble_records(const Job& job, const PartList& parts, RecordMap& records) const;
+  void assemble_records(const Job& job, const PartList& parts, const FinishOptions& options,
+                        RecordMap& records) const;
   /// Whether an uploaded segment can be unreadable, although no more disks have failed than are tolerated.
   bool needs_upload_probe() const;
   /// Adds the new ones of `parts`, and the symbol names. `records` are those of earlier attempts.

@@ -129,6 +129,7 @@ def test_unfinished_part_holds_up_a_removal_and_is_not_finished_once_lost(start_
     cluster.start_nodes()
     refusal = post_json(cluster, "partial", f"parts?job_id={job_id}", [part], 422)
     assert "repeat the upload" in refusal["error"]
+    post_json(cluster, "partial", f"parts?job_id={job_id}&current_client=1", [part], 410)
     post_json(cluster, "partial", f"parts?job_id={job_id}", [send_part()])
     cluster.run("submit", "partial", "--wait", "--job-id", job_id)
 
