@@ -22,6 +22,7 @@ from support.machine_cluster import MachineCluster
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 OLD_BINARY = find_release_binary("0.4.0")
+PLACEMENT_KEY = b"mirrored/storage/placement"
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason=MISSING_BINARY_MESSAGE)
 
 
@@ -331,19 +332,24 @@ def test_backup_of_the_old_release_is_restored_after_a_rebuild(tmp_path, small_i
         assert_has_job(cluster, "job")
 
 
+def read_placement_log(cluster):
+    """Omits the checksum of the value. See src/etcd/client/etcd_codec.cpp."""
+    request = {"key": base64.b64encode(PLACEMENT_KEY).decode()}
+    reply = wait_until(lambda: cluster.call_etcd(0, "kv/range", request))
+    return base64.b64decode(reply["kvs"][0]["value"])[:-16]
+
+
 def fill_placement_log(cluster):
     """Appends events without an effect to the last version, until etcd refuses the size."""
-    key = b"mirrored/storage/placement"
-    request = {"key": base64.b64encode(key).decode()}
-    # Without the checksum. See src/etcd/client/etcd_codec.cpp.
-    log = base64.b64decode(cluster.call_etcd(0, "kv/range", request)["kvs"][0]["value"])[:-16]
+    log = read_placement_log(cluster)
     format_version, event_count = struct.unpack_from("<IQ", log)
     event = log[-20:-16] + struct.pack("<4I", 9, 0, 0, 0)  # See PlacementEvent::Kind::kUnmarkFull.
 
     def is_refused(added_count):
         value = struct.pack("<IQ", format_version, event_count + added_count) + log[12:] + added_count * event
-        value += xxh3_64_hexdigest(value, xxh3_64_intdigest(key)).encode()
-        return not cluster.call_etcd(0, "kv/put", {**request, "value": base64.b64encode(value).decode()})
+        value += xxh3_64_hexdigest(value, xxh3_64_intdigest(PLACEMENT_KEY)).encode()
+        return not cluster.call_etcd(0, "kv/put", {"key": base64.b64encode(PLACEMENT_KEY).decode(),
+                                                   "value": base64.b64encode(value).decode()})
 
     assert 78_000 < bisect.bisect_left(range(80_000), True, key=is_refused) < 80_000
 
@@ -354,10 +360,11 @@ def test_full_placement_log_adopts_the_current_layout(tmp_path, small_input):
         start_old_release(cluster)
         complete_old_job(cluster, "job", small_input)
         fill_placement_log(cluster)
+        full_size = len(read_placement_log(cluster))
         cluster.stop_processes([0], signal.SIGTERM)
         cluster.node_binary = BINARY
         cluster.start_all()
-        assert "storage placement changed" in cluster.read_log(0).rpartition("node_started")[2]
+        assert len(read_placement_log(cluster)) > full_size
         cluster.run("submit", "upgraded", small_input, "--wait")
         assert_has_job(cluster, "job")
 
