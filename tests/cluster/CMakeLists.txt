@@ -10,6 +10,7 @@ dfamin_add_test(cluster
     retirement_test.cpp
     upgrade_test.cpp
     voter_availability_test.cpp
+    voter_discovery_test.cpp
     voter_selection_test.cpp
   LIBRARIES dfamin_cluster
 )

@@ -58,6 +58,9 @@ bool VoterDiscovery::accepts_history(const EtcdHistory& history) const {
 
 void VoterDiscovery::observe_view(const ClusterView& view, const EtcdHistory& history) {
   if (view.voters_revision == 0) return;  // The first coordinator has yet to record the voters.
+  // The record is from before a recovery of an earlier release. Its revision would make the client refuse
+  // `history`.
+  if (!history.may_follow(view.voters_revision)) return;
   VoterList voters{.revision = view.voters_revision, .history = history};
   std::set<NodeId> departing_voters;
   for (const auto& [node_id, node] : view.nodes) {
