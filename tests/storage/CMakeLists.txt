@@ -9,7 +9,7 @@ dfamin_add_test(storage
   LIBRARIES storage_test_cluster
 )
 dfamin_add_test(replacement
-  SOURCES promised_loss_test.cpp replacement_test.cpp simulated_fleet.cpp
+  SOURCES chosen_minority_test.cpp promised_loss_test.cpp replacement_test.cpp simulated_fleet.cpp
   LIBRARIES storage_test_cluster dfamin_cluster
 )
 

@@ -250,13 +250,12 @@ def test_recovery_outranks_later_voters_and_revisions(tmp_path, small_input):
             shutil.rmtree(cluster.get_machine(node_id) / "data/etcd", ignore_errors=True)
         cluster.start_processes([0, 1, 3])
         cluster.run_operator("wait", "--min-nodes", 4)
-        # Its segments are on a node that the survivor never heard of.
-        assert "cannot be adopted" in cluster.wait_for_problem(f"Job lost with ID {lost_id}")
-        assert [(job["name"], job["job_id"]) for job in cluster.run_json("jobs")] == [("kept", kept_id)]
-        # Repair may move them off node 3.
-        wait_until(lambda: len(list(tmp_path.glob(f"machine-*/data/fragments/{lost_id}-2-*"))) >= 3)
-        complete_job(cluster, "lost", small_input)
-        for name in ("kept", "lost"):
+        # The job is adopted, although its segments are on a node that the survivor never heard of.
+        wait_until(lambda: cluster.get_job_code("lost", 2) == 200)
+        assert {job["name"]: job["job_id"] for job in cluster.run_json("jobs")} == {"kept": kept_id,
+                                                                                    "lost": lost_id}
+        complete_job(cluster, "later", small_input)
+        for name in ("kept", "lost", "later"):
             assert_downloads(cluster, name, digest)
             cluster.run("delete", name)
         assert cluster.run_json("jobs") == []
