@@ -160,7 +160,8 @@ def test_interrupted_and_concurrent_rebuilds_lose_nothing(tmp_path, small_input)
         _, digest = complete_job(cluster, "job", small_input)
         cluster.stop_processes([0])
         # The new member starts once the command has ended, and refuses the import that follows the promises.
-        cluster.wrap_etcd([0], f'case "$*" in *etcd-import*) until [ -e {tmp_path}/start ]; do sleep 0.1; done; '
+        cluster.wrap_etcd([0], 'case "$*" in *etcd-import*) '
+                               f'until [ -e {tmp_path}/start ]; do sleep 0.1; done; '
                                'exec etcd "$@" --max-request-bytes=300; esac; exec etcd "$@"')
         cluster.start_all()
         with cluster.start_process("cluster", "recover", "--directory", cluster.directory,
