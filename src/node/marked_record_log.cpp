@@ -1,6 +1,5 @@
 #include "node/marked_record_log.h"
 
-#include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -40,7 +39,6 @@ MarkedRecordLog::~MarkedRecordLog() { write_marker(/*is_stopping=*/true); }
 StoreContent MarkedRecordLog::load_content() {
   StoreContent content = log_.load_content();
   const bool needs_renewal = inspect_marker(content);
-  witness_.begin_store(store_id_, content);
   std::error_code error;
   std::filesystem::remove(stop_marker_, error);
   {
@@ -70,24 +68,24 @@ bool MarkedRecordLog::inspect_marker(StoreContent& content) {
   const bool has_same_identity =
       recorded && recorded->value("identity", nlohmann::json()) == get_file_identity(files_.store_marker);
   const nlohmann::json stop = describe_stop(stop_marker_, content.records.get_digest());
-  const std::uint64_t recorded_id = recorded ? recorded->value("store_id", std::uint64_t{0}) : 0;
+  const bool was_witnessed = recorded && recorded->value("is_witnessed", false);
   const DiskState witnessed_disk = witness_.inspect_store(
-      recorded_id, content, recorded && recorded->value("boot_id", "") == get_boot_id());
+      content, recorded && recorded->value("boot_id", "") == get_boot_id(), was_witnessed);
   const bool matches_marker =
       recorded &&
       (has_same_identity || (!stop.is_null() && recorded->value("stop", nlohmann::json()) == stop)) &&
       recorded->value("revision", Revision{0}) <= get_store_revision(content.records) &&
       recorded->value("promise", Generation{}) <= state.promise;
-  store_id_ = absl::BitGen()() | 1;
   if (!matches_marker || witnessed_disk == DiskState::kReplaced) {
     std::error_code error;  // A node with a failing disk must start too.
     std::filesystem::remove(files_.store_marker_identity, error);
     // The whole volume has returned, and so has the etcd member with its marker.
     if (matches_marker && state.is_complete) std::filesystem::remove(files_.marker_identity, error);
     state.disk = DiskState::kReplaced;
+    witness_.begin_store(content, /*is_replaced=*/true);
     return false;
   }
-  if (recorded_id != 0) store_id_ = recorded_id;
+  witness_.begin_store(content, /*is_replaced=*/false);
   state.disk = recorded->value("disk", DiskState::kIntact);
   if (no_disk_rollback_ || witnessed_disk == DiskState::kIntact) {
     state.admitting_generation = recorded->value("admitting_generation", Generation{});
@@ -95,7 +93,7 @@ bool MarkedRecordLog::inspect_marker(StoreContent& content) {
     state.disk = std::min(state.disk, DiskState::kRebooted);
   }
   if (no_disk_rollback_ && state.disk == DiskState::kRebooted) state.disk = DiskState::kIntact;
-  return !has_same_identity || recorded_id == 0;
+  return !has_same_identity || !was_witnessed;
 }
 
 /// Only a change of the state is written at once, so that most publications wait for no further sync.
@@ -125,7 +123,7 @@ void MarkedRecordLog::write_marker(bool is_stopping) try {
   write_state_file(files_.store_marker_identity,
                    {{"identity", get_file_identity(files_.store_marker)},
                     {"stop", is_stopping ? describe_stop(stop_marker_, marker.digest) : nlohmann::json()},
-                    {"store_id", store_id_},
+                    {"is_witnessed", true},
                     {"boot_id", get_boot_id()},
                     {"revision", marker.revision},
                     {"promise", marker.state.promise},

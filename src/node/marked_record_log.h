@@ -44,8 +44,7 @@ class MarkedRecordLog : public RecordLog {
   const bool no_disk_rollback_;
   RecordLog& log_;
   StoreWitness witness_;
-  std::uint64_t store_id_ = 0;  // Constant after load_content.
-  std::mutex mutex_;            // Guards `marker_`.
+  std::mutex mutex_;  // Guards `marker_`.
   Marker marker_;
   std::mutex write_mutex_;  // Guards the next two members, and the files.
   Marker written_marker_;

@@ -1,5 +1,6 @@
 #include "node/store_witness.h"
 
+#include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
@@ -33,25 +34,37 @@ nlohmann::json compute_fingerprint(const StoreContent& content) {
 StoreWitness::StoreWitness(NodeConfig config)
     : config_(std::move(config)),
       memory_file_(get_memory_file(config_)),
-      fields_(read_memory_file(memory_file_)) {}
+      fields_(read_memory_file(memory_file_)),
+      store_id_(
+          read_state_file(id_file_).value_or(nlohmann::json::object()).value("store_id", std::uint64_t{0})) {}
 
-DiskState StoreWitness::inspect_store(std::uint64_t store_id, const StoreContent& content,
-                                      bool is_same_boot) const {
+DiskState StoreWitness::inspect_store(const StoreContent& content, bool is_same_boot,
+                                      bool was_witnessed) const {
   for (const std::uint64_t confirming_id :
        {read_recorded_store_id(config_), fields_.value("confirming_id", std::uint64_t{0})}) {
-    if (confirming_id != 0 && confirming_id != store_id) return DiskState::kReplaced;
+    if (confirming_id != 0 && confirming_id != store_id_) return DiskState::kReplaced;
   }
   if (!is_same_boot) return DiskState::kRebooted;
-  if (store_id == 0) return DiskState::kIntact;
-  if (fields_.value("store_id", std::uint64_t{0}) != store_id) return DiskState::kRebooted;
+  if (!was_witnessed) return DiskState::kIntact;
+  if (fields_.value("store_id", nlohmann::json()) != store_id_) return DiskState::kRebooted;
   const nlohmann::json& fingerprints = fields_.at("fingerprints");
   return std::count(fingerprints.begin(), fingerprints.end(), compute_fingerprint(content)) > 0
              ? DiskState::kIntact
              : DiskState::kReplaced;
 }
 
-void StoreWitness::begin_store(std::uint64_t store_id, const StoreContent& content) {
-  fields_["store_id"] = store_id_ = store_id;
+void StoreWitness::begin_store(const StoreContent& content, bool is_replaced) {
+  try {
+    if (is_replaced || store_id_ == 0) {
+      store_id_ = 0;
+      const std::uint64_t store_id = absl::BitGen()() | 1;
+      write_state_file(id_file_, {{"store_id", store_id}});
+      store_id_ = store_id;
+    }
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot write the ID of the record store: {}", error.what());
+  }
+  fields_["store_id"] = store_id_;
   fields_["boot_id"] = get_boot_id();
   saved_fingerprint_ = compute_fingerprint(content);
   write_fingerprints(nlohmann::json::array({saved_fingerprint_}));
@@ -65,7 +78,7 @@ void StoreWitness::record_save(const StoreContent& content, const std::function<
   saved_fingerprint_ = fingerprint;
   // Until a store is admitted or a rebuild counts it, it confirms nothing, so its predecessor may return.
   const bool is_confirming = content.state.is_admitted() || content.state.admitting_generation.nonce != 0;
-  if (is_confirming && !std::exchange(has_recorded_store_id_, true)) {
+  if (is_confirming && store_id_ != 0 && !std::exchange(has_recorded_store_id_, true)) {
     fields_["confirming_id"] = store_id_;
     record_store_id(config_, store_id_);
   }

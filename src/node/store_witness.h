@@ -18,13 +18,13 @@ class StoreWitness {
  public:
   explicit StoreWitness(NodeConfig config);
 
-  /// Returns the most that the evidence shows of the store `store_id`, which has loaded `content`.
-  /// `is_same_boot` says whether it was last marked since the machine booted. A release before 0.6.0
-  /// has given it no ID, which is 0.
-  DiskState inspect_store(std::uint64_t store_id, const StoreContent& content, bool is_same_boot) const;
+  /// Returns the most that the evidence shows of the store that has loaded `content`. `is_same_boot` says
+  /// whether it was last marked since the machine booted, and `was_witnessed` whether by release 0.6.0 or
+  /// later.
+  DiskState inspect_store(const StoreContent& content, bool is_same_boot, bool was_witnessed) const;
 
-  /// Requires a call before those below.
-  void begin_store(std::uint64_t store_id, const StoreContent& content);
+  /// Requires a call before record_save. `is_replaced` gives the store a new ID.
+  void begin_store(const StoreContent& content, bool is_replaced);
   /// Calls `save`, which makes `content` durable or throws.
   void record_save(const StoreContent& content, const std::function<void()>& save);
 
@@ -34,7 +34,9 @@ class StoreWitness {
   const NodeConfig config_;
   const std::filesystem::path memory_file_;
   nlohmann::json fields_;  ///< Of `memory_file_`.
-  std::uint64_t store_id_ = 0;
+  /// Beside the marker, which an earlier release rewrites.
+  const std::filesystem::path id_file_ = config_.runtime_directory / "store-id.json";
+  std::uint64_t store_id_;  ///< That of `id_file_`, or 0.
   bool has_recorded_store_id_ = false;
   nlohmann::json saved_fingerprint_;
 };

@@ -6,9 +6,11 @@ import signal
 import pytest
 from support.job_steps import assert_downloads, complete_job
 from support.local_cluster import wait_until
-from support.machine_cluster import MachineCluster
+from support.machine_cluster import MachineCluster, edit_state_file
 
 STORE_FILES = ("data/records/log", "run/records-seal.json")
+MARKER_KEYS_OF_0_5_0 = {"version", "identity", "stop", "boot_id", "revision", "promise", "disk",
+                        "admitting_generation"}
 
 
 def move_volume(source, destination):
@@ -48,4 +50,20 @@ def test_outdated_volume_counts_in_no_majority(tmp_path, small_input, fault):
         assert cluster.get_job_code("job", 1) == 503
         assert not (machine / "run/seal.json").exists()  # Its etcd member counts as restored too.
         cluster.start_all()
+        assert_downloads(cluster, "job", digest)
+
+
+def test_marker_of_an_earlier_release_is_no_rollback(tmp_path, small_input):
+    """Release 0.5.0 writes such a marker on standby, and a full disk keeps it after the upgrade."""
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.start_all()
+        cluster.stop_processes(range(3))
+        with edit_state_file(cluster.get_machine(1) / "run/records-seal.json") as marker:
+            for key in marker.keys() - MARKER_KEYS_OF_0_5_0:
+                del marker[key]
+        cluster.start_processes([0, 1])
+        wait_until(lambda: cluster.get_job_code("job", 1))
+        assert (cluster.get_machine(1) / "run/seal.json").exists()
         assert_downloads(cluster, "job", digest)
