@@ -25,3 +25,11 @@ Rank 0 reads all index segments, eight at a time. There is one for about 4,096 p
 | `--states 4500000 --symbols 32 --numbering hashed` | 9.62 to 13.14 | 9.97 to 12.55 |
 
 The shard job was 6 to 11% slower in each pair, less than the spread of either. The step was not timed on a real cluster.
+
+All fixes of 0.6.0 together cost nothing measurable on an idle machine of 32 cores. These are the seconds of `submit --workers 12 --wait` on 12 local nodes of two
+threads, in alternating runs with equal digests:
+
+| input | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| `generate product --states 12000000 --seed 77` | 3.79, 3.01, 3.31 | 3.83, 3.18, 2.92 |
+| `generate ids --states 2000000 --symbols 16 --seed 78`, as a shard file | 2.40, 2.42, 2.57 | 2.41, 2.61, 2.45 |
