@@ -20,12 +20,19 @@
 namespace dfamin {
 namespace {
 
+/// The share of one rank in one exchange.
+struct ExchangeLoad {
+  std::uint64_t byte_count = 0;                ///< Those sent, or those received if they are more.
+  std::chrono::microseconds processor_time{};  ///< Since the exchange before, in any step.
+};
+
 struct Traffic {
   std::uint64_t operation_count = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t stored_byte_count = 0;
   std::int64_t peak_heap_bytes = 0;            ///< Without the input rows, which are views of the store.
   std::chrono::microseconds processor_time{};  ///< Outside the collective operations.
+  std::vector<ExchangeLoad> exchanges;
 };
 
 /// One rank's view of a job. It keeps no shared memory, so the engine sends a cluster's messages.
@@ -47,12 +54,14 @@ class CountingRank final : public Communicator, public ProgressSink, public Segm
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {
     ++traffic_->operation_count;
-    for (Rank rank = 0; rank < messages.size(); ++rank) {
-      const Bytes& message = messages[rank];
-      if (rank != get_rank() && !message.empty())
-        traffic_->byte_count += word_count == 0 ? message.size() : encode_records(message, word_count).size();
-    }
-    return run_untimed([&] { return inner_.exchange_bytes(std::move(messages), word_count, options); });
+    const std::uint64_t sent_count = count_remote_bytes(messages, word_count);
+    traffic_->byte_count += sent_count;
+    return run_untimed([&] {
+      Delivery<std::byte> delivery = inner_.exchange_bytes(std::move(messages), word_count, options);
+      traffic_->exchanges.push_back({std::max(sent_count, count_remote_bytes(delivery.messages, word_count)),
+                                     std::exchange(time_since_exchange_, {})});
+      return delivery;
+    });
   }
   /// A gather and the broadcast of its result count as one operation.
   std::vector<Bytes> gather_bytes(Bytes message) override {
@@ -104,10 +113,21 @@ class CountingRank final : public Communicator, public ProgressSink, public Segm
   void charge_usage() {
     traffic_->peak_heap_bytes = std::max(traffic_->peak_heap_bytes, heap_meter_.take_peak_bytes());
     const std::chrono::microseconds time = read_clock(CLOCK_THREAD_CPUTIME_ID);
-    traffic_->processor_time += time - std::exchange(last_time_, time);
+    traffic_->processor_time += time - last_time_;
+    time_since_exchange_ += time - std::exchange(last_time_, time);
   }
 
  private:
+  std::uint64_t count_remote_bytes(std::span<const Bytes> messages, std::uint32_t word_count) const {
+    std::uint64_t byte_count = 0;
+    for (Rank rank = 0; rank < messages.size(); ++rank) {
+      const Bytes& message = messages[rank];
+      if (rank != get_rank() && !message.empty())
+        byte_count += word_count == 0 ? message.size() : encode_records(message, word_count).size();
+    }
+    return byte_count;
+  }
+
   void begin_entry(const std::string& name) {
     const std::lock_guard lock(mutex_);
     charge_usage();
@@ -129,6 +149,7 @@ class CountingRank final : public Communicator, public ProgressSink, public Segm
   std::string position_;
   Traffic* traffic_;
   std::chrono::microseconds last_time_ = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  std::chrono::microseconds time_since_exchange_{};
   HeapMeter heap_meter_;
   std::mutex mutex_;  ///< Guards `traffic_` and its target against the rank's background threads.
 };
@@ -167,6 +188,23 @@ StoredInput upload_parts(SegmentStore& store, std::span<const Part> parts, const
     });
   }
   return input;
+}
+
+/// Returns by step the sum over its exchanges of the greatest `get_amount(load)` of any rank.
+std::map<std::string, double> sum_greatest_loads(std::span<const CountingRank::TrafficLog> logs,
+                                                 auto get_amount) {
+  std::map<std::string, std::vector<double>> maximums;
+  for (const CountingRank::TrafficLog& log : logs) {
+    for (const auto& [name, traffic] : log) {
+      std::vector<double>& amounts = maximums[name];
+      amounts.resize(std::max(amounts.size(), traffic.exchanges.size()));
+      for (std::size_t index = 0; index < traffic.exchanges.size(); ++index)
+        amounts[index] = std::max(amounts[index], get_amount(traffic.exchanges[index]));
+    }
+  }
+  std::map<std::string, double> sums;
+  for (const auto& [name, amounts] : maximums) sums[name] = std::reduce(amounts.begin(), amounts.end());
+  return sums;
 }
 
 nlohmann::json measure_job(const Arguments& arguments) {
@@ -222,6 +260,13 @@ nlohmann::json measure_job(const Arguments& arguments) {
       rank_byte_counts[rank] += byte_count;
     }
   }
+  const double rank_state_count = state_count / rank_count;
+  const auto get_bytes = [&](const ExchangeLoad& load) {
+    return static_cast<double>(load.byte_count) / rank_state_count;
+  };
+  const auto get_nanoseconds = [&](const ExchangeLoad& load) {
+    return std::chrono::duration<double, std::nano>(load.processor_time).count() / rank_state_count;
+  };
   return {{"digest", fmt::format("{:016x}", result.digest)},
           {"numbering_digest", fmt::format("{:016x}", result.progress.numbering_digest)},
           {"round_count", result.progress.round},
@@ -230,6 +275,8 @@ nlohmann::json measure_job(const Arguments& arguments) {
           {"bytes_per_state", bytes_per_state},
           {"stored_bytes_per_state", stored_bytes_per_state},
           {"nanoseconds_per_state", nanoseconds_per_state},
+          {"busiest_bytes_per_state", sum_greatest_loads(logs, get_bytes)},
+          {"busiest_nanoseconds_per_state", sum_greatest_loads(logs, get_nanoseconds)},
           {"heap_bytes_per_state", heap_bytes_per_state},
           {"imbalance", std::ranges::max(rank_byte_counts) * rank_count /
                             std::reduce(rank_byte_counts.begin(), rank_byte_counts.end())}};
