@@ -54,7 +54,8 @@ class CountingRank final : public Communicator, public ProgressSink, public Segm
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {
     ++traffic_->operation_count;
-    const std::uint64_t sent_count = count_remote_bytes(messages, word_count);
+    const std::uint64_t sent_count =
+        count_remote_bytes(messages, word_count) + options.announcement.size() * (get_rank_count() - 1);
     traffic_->byte_count += sent_count;
     return run_untimed([&] {
       Delivery<std::byte> delivery = inner_.exchange_bytes(std::move(messages), word_count, options);

@@ -27,7 +27,8 @@ Delivery<Record> exchange_records(Communicator& communicator, Outbox<Record>& ou
   }
   Delivery<std::byte> received =
       communicator.exchange_bytes(std::move(messages), sizeof(Record) / kWordSize, options);
-  Delivery<Record> delivery{.summaries = std::move(received.summaries)};
+  Delivery<Record> delivery{.summaries = std::move(received.summaries),
+                            .announcements = std::move(received.announcements)};
   delivery.messages.reserve(received.messages.size());
   for (Bytes& message : received.messages) {
     delivery.messages.push_back(std::move(message).reinterpret_as<Record>());

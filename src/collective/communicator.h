@@ -24,6 +24,8 @@ struct ExchangeOptions {
   bool is_sparse = false;
   /// Only the ranks of Communicator::get_node_ranks take part, and nothing crosses the network.
   bool is_node_local = false;
+  /// For all ranks. It reaches each node once, where a message to each rank would travel many times.
+  ByteSpan announcement;
 };
 
 struct RankRange {
@@ -35,6 +37,7 @@ template <typename Record>
 struct Delivery {
   std::vector<Buffer<Record>> messages;  ///< Indexed by source rank.
   std::vector<Summary> summaries;        ///< Indexed by source rank.
+  std::vector<Bytes> announcements;      ///< Indexed by source rank.
 };
 
 /// Receives the memory of every rank, indexed by rank.

@@ -18,15 +18,18 @@ Delivery<std::byte> LocalCommunicator::exchange_bytes(std::vector<Bytes> message
   // The swap recycles the vector of an earlier exchange.
   get_own_slot().messages.swap(messages);
   get_own_slot().summary = options.summary;
+  get_own_slot().message = Bytes(options.announcement);
   messages.clear();
   messages.resize(rank_count);
   Delivery<std::byte> delivery{.messages = std::move(messages),
-                               .summaries = std::vector<Summary>(rank_count)};
+                               .summaries = std::vector<Summary>(rank_count),
+                               .announcements = std::vector<Bytes>(rank_count)};
 
   Rank source = ranks_.first_rank;
   for (RankSlot& slot : synchronize_ranks()) {
     // Moving an empty message would take the sender's cache line from the other readers.
     if (Bytes& message = slot.messages[get_rank()]; !message.empty()) delivery.messages[source].swap(message);
+    if (!slot.message.empty()) delivery.announcements[source] = slot.message;
     delivery.summaries[source++] = slot.summary;
   }
   return delivery;

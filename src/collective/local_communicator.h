@@ -16,7 +16,7 @@ namespace dfamin {
 struct alignas(kCacheLineSize) RankSlot {
   std::vector<Bytes> messages;  ///< Of an exchange, indexed by destination rank.
   Summary summary{};
-  Bytes message;  ///< Of a gather or a broadcast.
+  Bytes message;  ///< Of a gather or a broadcast, or the announcement of an exchange.
 };
 
 /// The state that the ranks of one node share.

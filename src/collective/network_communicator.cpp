@@ -39,7 +39,8 @@ class NetworkCommunicator final : public LocalCommunicator {
     extract_remote_messages(*result, is_encoded, delivery.messages);
     for (MemberIndex member = 0; member < node_.get_member_count(); ++member) {
       if (member == node_.get_member_index()) continue;
-      decode_summaries(result->announcements[member], node_.select_member_ranks(delivery.summaries, member));
+      decode_summaries(result->announcements[member], node_.select_member_ranks(delivery.summaries, member),
+                       node_.select_member_ranks(delivery.announcements, member));
     }
     return delivery;
   }

@@ -55,8 +55,10 @@ NodeAggregator::NodeAggregator(Transport& transport, EpochId epoch, const std::v
 void NodeAggregator::start_exchange(std::span<RankSlot> slots, bool is_sparse) {
   OperationInput input{.payloads = std::vector<Payload>(get_member_count())};
   std::vector<Summary> summaries;
+  std::vector<ByteSpan> announcements;
   for (Rank source = 0; source < slots.size(); ++source) {
     summaries.push_back(slots[source].summary);
+    announcements.emplace_back(slots[source].message);
     for (MemberIndex member = 0; member < get_member_count(); ++member) {
       if (member == self_) continue;
       Rank destination = 0;
@@ -65,7 +67,7 @@ void NodeAggregator::start_exchange(std::span<RankSlot> slots, bool is_sparse) {
       }
     }
   }
-  input.announcement = encode_summaries(summaries);
+  input.announcement = encode_summaries(summaries, announcements);
   const bool uses_tree = is_sparse && prefers_tree_exchange(get_member_count());
   start_final_operation(uses_tree ? Pattern::kTreeUpDown : Pattern::kBruck, std::move(input));
 }

@@ -8,6 +8,8 @@ namespace dfamin {
 namespace {
 
 constexpr std::size_t kMaxCopiedSize = 1024;
+/// Follows the bits of the counters.
+constexpr std::size_t kAnnouncementBit = std::tuple_size_v<Summary>;
 
 }  // namespace
 
@@ -31,30 +33,33 @@ void extract_from_bundle(ByteSpan bundle, Rank destination, bool is_encoded, std
   }
 }
 
-Bytes encode_summaries(std::span<const Summary> summaries) {
-  while (!summaries.empty() && summaries.back() == Summary{})
-    summaries = summaries.first(summaries.size() - 1);
+Bytes encode_summaries(std::span<const Summary> summaries, std::span<const ByteSpan> announcements) {
+  std::size_t count = summaries.size();
+  while (count != 0 && summaries[count - 1] == Summary{} && announcements[count - 1].empty()) --count;
   Bytes encoded;
-  for (const Summary& summary : summaries) {
+  for (std::size_t rank = 0; rank < count; ++rank) {
     const std::size_t mask_offset = encoded.size();
     encoded.push_back(std::byte{0});
-    for (std::size_t index = 0; index < summary.size(); ++index) {
-      if (summary[index] == 0) continue;
+    for (std::size_t index = 0; index < kAnnouncementBit; ++index) {
+      if (summaries[rank][index] == 0) continue;
       encoded[mask_offset] |= std::byte{1} << index;
-      append_varint(encoded, summary[index]);
+      append_varint(encoded, summaries[rank][index]);
     }
+    if (announcements[rank].empty()) continue;
+    encoded[mask_offset] |= std::byte{1} << kAnnouncementBit;
+    append_sized_bytes(encoded, announcements[rank]);
   }
   return encoded;
 }
 
-void decode_summaries(ByteSpan encoded, std::span<Summary> summaries) {
+void decode_summaries(ByteSpan encoded, std::span<Summary> summaries, std::span<Bytes> announcements) {
   ByteReader reader(encoded);
-  for (Summary& summary : summaries) {
-    if (reader.get_remaining().empty()) return;
+  for (std::size_t rank = 0; rank < summaries.size() && !reader.get_remaining().empty(); ++rank) {
     const unsigned mask = reader.read_value<std::uint8_t>();
-    for (std::size_t index = 0; index < summary.size(); ++index) {
-      if ((mask >> index & 1U) != 0) summary[index] = read_varint(reader);
+    for (std::size_t index = 0; index < kAnnouncementBit; ++index) {
+      if ((mask >> index & 1U) != 0) summaries[rank][index] = read_varint(reader);
     }
+    if ((mask >> kAnnouncementBit & 1U) != 0) announcements[rank] = Bytes(read_sized_bytes(reader));
   }
   reject_trailing_bytes(reader, "encoding of summaries");
 }

@@ -31,15 +31,18 @@ inline void check_exchange(Communicator& communicator, std::uint64_t seed, std::
   const Rank rank_count = communicator.get_rank_count();
   std::vector<Bytes> messages(rank_count);
   for (Rank peer = 0; peer < rank_count; ++peer) messages[peer] = make_message(seed, self, peer, max_size);
+  const auto make_announcement = [&](Rank source) { return make_message(seed, source, rank_count, max_size); };
+  const Bytes announcement = make_announcement(self);
   const Delivery<std::byte> delivery =
       communicator.exchange_bytes(std::move(messages), seed % 2 * kWorkloadWordCount,
-                                  {.summary = make_summary(seed, self), .is_sparse = is_sparse});
+                                  {.summary = make_summary(seed, self), .is_sparse = is_sparse, .announcement = announcement});
   ASSERT_EQ(delivery.messages.size(), rank_count);
   ASSERT_EQ(delivery.summaries.size(), rank_count);
   for (Rank peer = 0; peer < rank_count; ++peer) {
     ASSERT_TRUE(delivery.messages[peer] == make_message(seed, peer, self, max_size))
         << peer << " to " << self;
     ASSERT_EQ(delivery.summaries[peer], make_summary(seed, peer));
+    ASSERT_TRUE(delivery.announcements[peer] == make_announcement(peer)) << peer << " to " << self;
   }
 }
 

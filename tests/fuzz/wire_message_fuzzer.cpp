@@ -38,10 +38,13 @@ void fuzz_rank_data(ByteSpan payload, ByteSpan announcement, bool is_encoded) {
     for (ByteReader reader(message); !reader.get_remaining().empty();) read_section(reader, records);
   }
   std::vector<Summary> summaries(kRankCount);
-  decode_summaries(announcement, summaries);
+  std::vector<Bytes> announcements(kRankCount);
+  decode_summaries(announcement, summaries, announcements);
   std::vector<Summary> recoded_summaries(kRankCount);
-  decode_summaries(encode_summaries(summaries), recoded_summaries);
-  require_property(recoded_summaries == summaries);
+  std::vector<Bytes> recoded_announcements(kRankCount);
+  const std::vector<ByteSpan> views(announcements.begin(), announcements.end());
+  decode_summaries(encode_summaries(summaries, views), recoded_summaries, recoded_announcements);
+  require_property(recoded_summaries == summaries && recoded_announcements == announcements);
 }
 
 void fuzz_operation(ByteReader input) {
