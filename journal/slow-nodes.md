@@ -59,6 +59,16 @@ and waiting for an exclusion that would help loses at most 4 R there, in place o
 The same input on the same machines then had no exclusion, and took 89 s in place of 136. Those are single runs, 19 minutes apart, and the recoveries explain only about half of the difference. Two more jobs had none either.
 No run on many machines had a node that was slowed on purpose; `slow_node_policy_test.cpp` simulates that.
 
+## The work that is left
+A tester's job on 400 machines excluded a node when only the late rounds and the verification were left, and lost 7 s. Two things were wrong.
+
+- **R was too low.** It omitted all waits, but among 400 machines a recovery waits as much as any other step: R was about 6 s, where recoveries took 7 to 11. It now omits only the delay that the slow nodes cause.
+  On the simulated 400 machines, a node that delays the job by 40% goes after 8 s in place of under 6, and one that is barely the last after 28 s in place of under 16.
+- **The rule ignored the time left.** The node of rank 0 now reports the status's estimate. If the saved share of that is below R, the limit is 8 times as high. So a wrong estimate loses at most 4 R.
+  Growth has the same check.
+
+A first job has that estimate only from the verifier's sweep on. We found no forecast of the remaining rounds that holds for deep inputs too, whose narrow rounds look like a rule set's last ones.
+
 ## Left open
 - A node at half speed is kept, unless its host's steal shows before the job. So is one with a slower processor model.
 - A recovery reloads only the lost node's rows, but every node rebuilds its sweep graph and regions, which took 2 to 3 s of the figures above.

@@ -16,8 +16,6 @@ namespace {
 
 /// Bounds the rate of measurements in a process that is at its limit.
 constexpr std::int64_t kMinCreditBytes = 1 << 20;
-/// Bounds the delay until a measurement sees what C libraries have allocated without a report.
-constexpr std::int64_t kMaxCreditBytes = 128 << 20;
 /// Concurrent transfers reserve at most the limit divided by this.
 constexpr std::uint64_t kTransferMemoryDivisor = 16;
 
@@ -25,6 +23,12 @@ constinit MemoryBudget process_budget;
 constinit std::atomic<unsigned> job_thread_count = 0;
 constinit std::atomic<bool> has_recent_job = false;
 constinit thread_local bool is_job_thread = false;
+
+/// Bounds the delay until a measurement sees what C libraries have allocated without a report. It grows with
+/// the limit, as do the margin beyond the job's share and the number of threads that spend the credit.
+std::int64_t get_max_credit_bytes(std::uint64_t limit_bytes) {
+  return static_cast<std::int64_t>(std::max<std::uint64_t>(128 << 20, limit_bytes / 16));
+}
 
 }  // namespace
 
@@ -55,9 +59,12 @@ bool MemoryBudget::begin_allocation(std::uint64_t size, std::uint64_t percent) {
   // A larger size fails either way, and could overflow the sums.
   const auto charged_bytes = static_cast<std::int64_t>(std::min(size, limit_bytes_));
   pending_bytes_ += charged_bytes;
-  if (credit_bytes_.fetch_sub(charged_bytes) >= charged_bytes) return true;
+  const auto spend_credit = [&] { return credit_bytes_.fetch_sub(charged_bytes) >= charged_bytes; };
+  if (spend_credit()) return true;
 
   const std::lock_guard lock(measurement_mutex_);
+  // One measurement serves all threads that have waited for it. Another would stop the rest again.
+  if (spend_credit()) return true;
   credit_bytes_ = 0;
   // In this order, an allocation that ends meanwhile counts twice rather than not at all.
   const std::uint64_t pending_bytes = pending_bytes_;
@@ -69,7 +76,7 @@ bool MemoryBudget::begin_allocation(std::uint64_t size, std::uint64_t percent) {
   }
   const std::uint64_t total_bytes = used_bytes + pending_bytes;
   credit_bytes_ =
-      std::clamp(static_cast<std::int64_t>(job_limit_bytes - total_bytes), kMinCreditBytes, kMaxCreditBytes);
+      std::clamp(static_cast<std::int64_t>(job_limit_bytes - total_bytes), kMinCreditBytes, get_max_credit_bytes(limit_bytes_));
   if (total_bytes <= get_share_bytes(limit_bytes_, percent)) return true;
   record_shortage({size, total_bytes - charged_bytes, limit_bytes_, transfer_bytes_ != 0});
   return false;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 namespace dfamin {
 namespace {
 
@@ -38,6 +40,34 @@ TEST_F(MemoryBudgetTest, RefusesAtTheLimitAndMeasuresRarely) {
             "out of memory: 10.5 MB requested with 891 MB in use, and a job may fill 891 MB of "
             "memory_limit_mib 1000");
   EXPECT_TRUE(allocate(10, kNodeMemoryPercent));
+}
+
+TEST_F(MemoryBudgetTest, CreditGrowsWithTheLimitAndStillEndsAtIt) {
+  budget_.set_limit(100'000 * kMebibyte, {[] { return ++measurement_count, live_bytes; }, [] {}});
+  while (allocate(10)) continue;
+  EXPECT_EQ(live_bytes, 85'000 * kMebibyte);
+  EXPECT_LT(measurement_count, 20);
+}
+
+TEST_F(MemoryBudgetTest, ThreadsThatWaitForAMeasurementShareItsCredit) {
+  static constexpr int kThreadCount = 16;
+  static std::atomic<int> started_count;
+  started_count = 0;
+  const auto measure_slowly = [] {
+    while (started_count != kThreadCount) std::this_thread::yield();
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    return ++measurement_count, live_bytes;
+  };
+  budget_.set_limit(1000 * kMebibyte, {measure_slowly, [] {}});
+  std::vector<std::jthread> threads(kThreadCount);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([this] {
+      ++started_count;
+      EXPECT_TRUE(budget_.begin_allocation(kMebibyte, kJobMemoryPercent));
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(measurement_count, 1);
 }
 
 TEST_F(MemoryBudgetTest, PurgesRetainedMemoryOnlyWhenItIsInTheWay) {

@@ -131,6 +131,19 @@ TEST(ExclusionListTest, OnlyAFaultInAnotherEpochDoublesTheExclusion) {
   }
 }
 
+TEST(ExclusionListTest, SlownessOutlastsItsExclusionUntilARestartOrForTenMinutes) {
+  ClusterView view = make_view(3);
+  ExclusionList exclusions;
+  exclusions.exclude_node(1, view.nodes[1].incarnation, FaultKind::kSlow, /*now=*/0);
+  exclusions.exclude_node(2, view.nodes[2].incarnation, FaultKind::kLost, /*now=*/0);
+  EXPECT_THAT(exclusions.select_eligible_nodes(view, 600), ElementsAre(0, 1, 2));
+  EXPECT_TRUE(exclusions.was_slow(view, 1, 600));
+  EXPECT_FALSE(exclusions.was_slow(view, 2, 600));
+  EXPECT_FALSE(exclusions.was_slow(view, 1, 631));
+  ++view.nodes[1].incarnation;
+  EXPECT_FALSE(exclusions.was_slow(view, 1, 600));
+}
+
 TEST(ExclusionListTest, RestartsStopEndingTheExclusionOfAFlappingNode) {
   ClusterView view = make_view(3);
   ExclusionList exclusions;

@@ -21,6 +21,8 @@ struct SimulatedJob {
   double work_seconds = 50;     ///< Without a slow node.
   double commit_seconds = 1;    ///< Of work.
   double recovery_seconds = 4;  ///< Beyond the uncommitted work.
+  /// The estimate of the time left over its true value. Negative if there is none.
+  double estimate_factor = -1;
 };
 
 struct Outcome {
@@ -50,6 +52,7 @@ Outcome simulate_job(const SimulatedJob& job, const History& list_slow_nodes) {
       committed_work = work;
       ++sample.commit_count;
     }
+    sample.age.seconds_left = job.estimate_factor * std::max(1e-9, job.work_seconds - work) / (1 - sample.waiting_fraction);
     const std::vector<NodeId> node_ids = policy.select_slow_nodes(sample);
     if (node_ids.empty()) continue;
     excluded_nodes.insert(node_ids.begin(), node_ids.end());
@@ -72,6 +75,32 @@ TEST(SlowNodePolicyTest, NodeThatSlowsDownAtAnyTimeCostsAtMostTenSeconds) {
     });
     EXPECT_LE(outcome.seconds, job.work_seconds + 10) << start_time;
   }
+}
+
+TEST(SlowNodePolicyTest, NoExclusionCostsMoreThanTheRemainingWorkCanGain) {
+  const SimulatedJob job{.commit_seconds = 3, .recovery_seconds = 5, .estimate_factor = 1};
+  std::size_t exclusion_count = 0;
+  for (double start_time = 5; start_time < job.work_seconds; start_time += 0.5) {
+    const Outcome outcome = simulate_job(job, [&](double time, const std::set<NodeId>&) {
+      return time < start_time ? std::set<NodeId>{} : std::set<NodeId>{7};
+    });
+    const double seconds_with_node = start_time + (job.work_seconds - start_time) / kSlowSpeed;
+    EXPECT_LE(outcome.seconds, seconds_with_node + 3 * kStepSeconds) << start_time;
+    exclusion_count += outcome.exclusion_times.size();
+  }
+  EXPECT_GT(exclusion_count, 70);
+}
+
+TEST(SlowNodePolicyTest, WrongEstimateOfTheTimeLeftOnlyPostponesAnExclusion) {
+  const Outcome outcome = simulate_job({.work_seconds = 1000, .estimate_factor = 0},
+                                       [](double /*time*/, const std::set<NodeId>&) { return std::set<NodeId>{7}; });
+  EXPECT_THAT(outcome.exclusion_times, testing::ElementsAre(testing::Lt(25)));
+}
+
+TEST(SlowNodePolicyTest, RecoveryIncludesTheWaitsThatNoSlowNodeCauses) {
+  SlowNodePolicy policy(kPollSeconds, {});
+  policy.select_slow_nodes({.seconds = 5, .waiting_fraction = 0.85, .commit_count = 1});
+  EXPECT_DOUBLE_EQ(policy.estimate_recovery_seconds(), 2 + 5);
 }
 
 TEST(SlowNodePolicyTest, NodesOfOneMachineNeedOneRecovery) {
@@ -118,10 +147,10 @@ std::optional<double> find_exclusion_time(NodeId slow_count, std::optional<doubl
 }
 
 TEST(SlowNodePolicyTest, NodeIsKeptLongerIfAnotherWouldDelayTheJobAlmostAsMuch) {
-  EXPECT_THAT(find_exclusion_time(1, 0.42), testing::Optional(testing::Gt(12)));
-  EXPECT_THAT(find_exclusion_time(1, 0.85), testing::Optional(testing::Lt(16)));
-  EXPECT_THAT(find_exclusion_time(1, 0.05), testing::Optional(testing::Lt(6)));
-  EXPECT_THAT(find_exclusion_time(12, 0.05), testing::Optional(testing::Lt(6)));
+  EXPECT_THAT(find_exclusion_time(1, 0.42), testing::Optional(testing::Gt(24)));
+  EXPECT_THAT(find_exclusion_time(1, 0.85), testing::Optional(testing::Lt(29)));
+  EXPECT_THAT(find_exclusion_time(1, 0.05), testing::Optional(testing::Lt(9)));
+  EXPECT_THAT(find_exclusion_time(12, 0.05), testing::Optional(testing::Lt(9)));
 }
 
 TEST(SlowNodePolicyTest, NodeWithASlowLinkIsChargedAllWaits) {

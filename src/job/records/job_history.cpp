@@ -131,4 +131,11 @@ std::optional<TimeEstimate> estimate_from_history(std::span<const JobSummary> hi
   return TimeEstimate{reference->name, extrapolate_seconds_left(*reference, job, computing_seconds)};
 }
 
+TimeEstimate estimate_time_left(std::span<const JobSummary> history, const Job& job, double computing_seconds,
+                                double own_seconds_left) {
+  TimeEstimate estimate = estimate_from_history(history, job, computing_seconds).value_or(TimeEstimate{});
+  if (own_seconds_left >= std::max(0.0, estimate.seconds_left)) return {.seconds_left = own_seconds_left};
+  return estimate;
+}
+
 }  // namespace dfamin

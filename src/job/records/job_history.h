@@ -37,4 +37,9 @@ struct TimeEstimate {
 std::optional<TimeEstimate> estimate_from_history(std::span<const JobSummary> history, const Job& job,
                                                   double computing_seconds);
 
+/// Returns that estimate, or the verification's own if it is longer. The latter omits some steps.
+/// `own_seconds_left` is ProgressRecord::seconds_left as of now.
+TimeEstimate estimate_time_left(std::span<const JobSummary> history, const Job& job, double computing_seconds,
+                                double own_seconds_left);
+
 }  // namespace dfamin

@@ -49,18 +49,6 @@ nlohmann::json count_down(double seconds_left, double elapsed_seconds) {
   return include_if(seconds_left > elapsed_seconds, seconds_left - elapsed_seconds);
 }
 
-/// The verification also has an estimate from its own rate. That omits some steps, so it is a lower bound.
-TimeEstimate estimate_time_left(const Job& job, const JobSnapshot& snapshot,
-                                const std::map<std::string, double>& phase_seconds, double idle_seconds) {
-  if (!job.record.has_epoch()) return {};
-  TimeEstimate estimate = estimate_from_history(snapshot.history, job, sum_computing_seconds(phase_seconds))
-                              .value_or(TimeEstimate{});
-  if (is_progress_current(job) &&
-      job.progress.seconds_left - idle_seconds > std::max(0.0, estimate.seconds_left))
-    return {.seconds_left = job.progress.seconds_left - idle_seconds};
-  return estimate;
-}
-
 nlohmann::json describe_step(const StepRecord& step, double idle_seconds) {
   return {{"name", include_if(!step.name.empty(), step.name)},
           {"fraction", include_if(step.fraction >= 0, step.fraction)},
@@ -127,7 +115,7 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
   double elapsed_seconds = 0;
   for (const auto& entry : phase_seconds) elapsed_seconds += entry.second;
   const double idle_seconds = std::max(0.0, now - progress.advanced_at);
-  const TimeEstimate estimate = estimate_time_left(job, snapshot, phase_seconds, idle_seconds);
+  const TimeEstimate estimate = record.has_epoch() ? estimate_time_left(snapshot.history, job, sum_computing_seconds(phase_seconds), is_progress_current(job) ? progress.seconds_left - idle_seconds : -1) : TimeEstimate{};
   nlohmann::json status = {
       {"name", job.name},
       {"job_id", job.id},

@@ -34,6 +34,11 @@ std::set<NodeId> ExclusionList::select_eligible_nodes(const ClusterView& view, d
   return node_ids;
 }
 
+bool ExclusionList::was_slow(const ClusterView& view, NodeId node_id, double now) const {
+  const Exclusion* exclusion = find_exclusion(view, node_id, now - kMaxExclusionSeconds);
+  return exclusion != nullptr && exclusion->kind == FaultKind::kSlow;
+}
+
 void ExclusionList::clear_exclusions(double now) {
   for (auto& [node_id, exclusion] : exclusions_) {
     if (exclusion.fault_count < kRecurringFaultCount) exclusion.end_time = std::min(exclusion.end_time, now);

@@ -18,6 +18,10 @@ class ExclusionList {
   /// Returns the healthy nodes that are not excluded. A restart ends an exclusion, except a recurring one.
   std::set<NodeId> select_eligible_nodes(const ClusterView& view, double now) const;
 
+  /// Whether this process of the node was excluded as slow, and that fault is not yet forgotten. Only work
+  /// could show that it has recovered, so no job restarts to gain it.
+  bool was_slow(const ClusterView& view, NodeId node_id, double now) const;
+
   /// Ends all exclusions except recurring ones. Their faults still count if they recur.
   void clear_exclusions(double now);
 

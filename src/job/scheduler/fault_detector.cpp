@@ -409,6 +409,7 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
   const double waiting_fraction =
       -compute_median([](const EpochMember& member) { return -member.waiting_fraction; });
   EpochSample sample{elapsed_seconds, waiting_fraction, members_.at(root_node_).report.commit_count};
+  sample.age = get_age();
   for (auto& [node_id, member] : members_) {
     const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction;
     const bool has_busy_host = (1 - member.steal_fraction) * kContentionFactor < unstolen_fraction;

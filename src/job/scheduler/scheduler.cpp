@@ -295,8 +295,13 @@ void Scheduler::recover_job(Job job, const std::string& cause) {
 
 bool Scheduler::grow_job(Job job) {
   Probes probes;
-  const std::optional<EpochPlan> plan = plan_on_reachable_nodes(
-      job, [&](const SchedulingState& state) { return plan_growth(state, job); }, probes);
+  const auto plan_without_slow_nodes = [&](SchedulingState state) {
+    std::erase_if(state.eligible_nodes, [&](NodeId node_id) {
+      return term_.exclusions.was_slow(state.view, node_id, state.now) && state.snapshot.find_job_on_node(node_id) == nullptr;
+    });
+    return plan_growth(state, job);
+  };
+  const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job, plan_without_slow_nodes, probes);
   if (!plan) return false;
   if (has_had_time_slice(term_.monitors.at(job.id)->get_age())) job.record.deferred_at = 0;
   start_epoch(job, *plan,

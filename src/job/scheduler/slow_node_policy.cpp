@@ -13,6 +13,8 @@ constexpr double kRestartSeconds = 2;
 /// The part of a recovery's time that a first slow node may cost. It is below 1 because slowness usually
 /// lasts.
 constexpr double kToleratedDelayFraction = 0.5;
+/// The estimate of the time left may be wrong, so it keeps a node for at most this many limits of its delay.
+constexpr double kMaxOverdueFactor = 8;
 /// An exclusion is recent for this many times the duration of a recovery.
 constexpr double kRecentRecoveryCount = 64;
 /// However cheap the recovery, a shorter slowness is no reason to expect more.
@@ -67,13 +69,19 @@ std::vector<NodeId> find_steal_outliers(const std::map<NodeId, WorkerReport>& pr
 
 std::vector<NodeId> SlowNodePolicy::select_slow_nodes(const EpochSample& sample) {
   epoch_seconds_ += sample.seconds;
-  uncommitted_seconds_ += (1 - sample.waiting_fraction) * sample.seconds;
+  const double least_waiting_fraction = find_least_waiting_fraction(sample);
+  double saved_share = 0;  // Of the time, if all slow nodes were excluded.
+  for (const auto& [node_id, slowness] : sample.nodes) {
+    if (slowness != Slowness::kNone)
+      saved_share = std::max(saved_share, estimate_delay_fraction(sample, node_id, least_waiting_fraction));
+  }
+  uncommitted_seconds_ += (1 - saved_share) * sample.seconds;
   if (std::exchange(commit_count_, sample.commit_count) != sample.commit_count)
     longest_commit_seconds_ = std::max(longest_commit_seconds_, std::exchange(uncommitted_seconds_, 0));
 
   const double slow_limit = std::max(kMinSlowSeconds, kMinSlowPollCount * poll_interval_seconds_);
-  const double delay_limit = compute_delay_limit();
-  const double least_waiting_fraction = find_least_waiting_fraction(sample);
+  const bool is_too_late = sample.age.ends_before_payoff(saved_share, estimate_recovery_seconds());
+  const double delay_limit = compute_delay_limit() * (is_too_late ? kMaxOverdueFactor : 1);
   bool is_due = false;
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, slowness] : sample.nodes) {

@@ -30,6 +30,7 @@ struct EpochSample {
   std::map<NodeId, Slowness> nodes;  ///< The account of an omitted one stays as it is.
   /// Of each node's own time. It omits a node with a slow link, which waits for its transfers as others do.
   std::map<NodeId, double> node_waiting_fractions;
+  EpochAge age;
 };
 
 /// For one epoch.
@@ -61,7 +62,7 @@ class SlowNodePolicy {
   std::map<NodeId, Account> accounts_;
   double epoch_seconds_ = 0;
   std::uint64_t commit_count_ = 0;
-  // These omit the waits, which a recovery without the slow nodes would not have.
+  // These omit the delay by slow nodes, which a recovery without them would not have.
   double uncommitted_seconds_ = 0;
   double longest_commit_seconds_ = 0;
 };

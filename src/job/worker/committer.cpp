@@ -181,9 +181,13 @@ void Committer::end_epoch(JobRecord record) {
   task_.request_run();
 }
 
-EpochAge Committer::get_age() const {
+EpochAge Committer::get_age(std::span<const JobSummary> history) const {
   const std::lock_guard lock(mutex_);
-  return {get_clock_seconds() - start_time_, age_.first_commit_seconds, age_.commit_count};
+  const ProgressRecord& progress = pending_.progress;
+  const TimeEstimate estimate =
+      estimate_time_left(history, {.record = epoch_record_, .progress = progress},
+                         sum_computing_seconds(progress.phase_seconds), progress.seconds_left);
+  return {get_clock_seconds() - start_time_, age_.first_commit_seconds, age_.commit_count, estimate.seconds_left};
 }
 
 EpochError Committer::get_error() const {

@@ -5,6 +5,7 @@
 #include "base/format_version.h"
 #include "base/periodic_task.h"
 #include "job/records/checkpoint_store.h"
+#include "job/records/job_history.h"
 #include "job/records/job_table.h"
 #include "job/worker/progress_meter.h"
 #include "job/worker/worker_report.h"
@@ -56,7 +57,7 @@ class Committer {
   /// Queues an attempt with the first seed, because the checkpoint is of an earlier version.
   void discard_checkpoint(const UnsupportedVersionError& error);
 
-  EpochAge get_age() const;
+  EpochAge get_age(std::span<const JobSummary> history) const;
 
   /// Is set while writes have been failing for several seconds.
   EpochError get_error() const;

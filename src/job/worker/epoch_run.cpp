@@ -153,7 +153,7 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
     report.error = make_shortage_error(*shortage, scratch_space_);
   if (!committer_) return;
   committer_->report_usage(request.usage, progress.operation_count);
-  report.age = committer_->get_age();
+  report.age = committer_->get_age(node_.mirror.get_snapshot()->history);
   report.age.seconds = report.is_paused ? 0 : report.age.seconds - pause_point_.get_paused_seconds();
 }
 
