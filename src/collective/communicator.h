@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "collective/handler_table.h"
@@ -42,6 +43,9 @@ struct Delivery {
 
 /// Receives the memory of every rank, indexed by rank.
 using SharedMemoryVisitor = absl::FunctionRef<void(std::span<const ByteSpan>)>;
+
+/// See Communicator::announce_calls.
+using CallAnnouncement = std::shared_ptr<const void>;
 
 class Communicator {
  public:
@@ -81,6 +85,11 @@ class Communicator {
   /// Passes each non-empty `requests[r]` to the handler of `service` on rank r, and returns the replies by
   /// rank. Returns nothing if one of those ranks has no such handler. Rethrows a handler's CorruptDataError.
   virtual std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) = 0;
+
+  /// While the result exists, some thread is about to call call_ranks, once or repeatedly. The other calls of
+  /// this node then wait for its next call, to share their messages with it. The wait is bounded by the cost
+  /// of those messages, so an announcement affects only the speed.
+  virtual CallAnnouncement announce_calls() { return nullptr; }
 };
 
 }  // namespace dfamin

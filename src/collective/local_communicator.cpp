@@ -81,15 +81,18 @@ void LocalCommunicator::visit_shared_memory(ByteSpan memory, SharedMemoryVisitor
 std::optional<std::vector<Bytes>> LocalCommunicator::call_ranks(ServiceId service,
                                                                 std::vector<Bytes> requests) {
   ranks_.barrier.throw_if_aborted();
-  std::vector<Bytes> replies(requests.size());
-  for (Rank rank = 0; rank < requests.size(); ++rank) {
-    if (requests[rank].empty()) continue;
-    std::optional<Bytes> reply =
-        ranks_.handlers[rank].call_handler(service, std::exchange(requests[rank], {}));
+  return ranks_.call_handlers(service, std::move(requests));
+}
+
+std::optional<std::vector<Bytes>> LocalRanks::call_handlers(ServiceId service, std::vector<Bytes> requests) const {
+  for (Rank index = 0; index < handlers.size(); ++index) {
+    Bytes& message = requests[first_rank + index];
+    if (message.empty()) continue;
+    std::optional<Bytes> reply = handlers[index].call_handler(service, std::exchange(message, {}));
     if (!reply) return std::nullopt;
-    replies[rank] = std::move(*reply);
+    message = std::move(*reply);
   }
-  return replies;
+  return requests;
 }
 
 void LocalCommunicator::complete_operation(std::span<RankSlot> /*slots*/) { ranks_.barrier.release_ranks(); }

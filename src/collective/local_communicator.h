@@ -33,6 +33,9 @@ struct LocalRanks {
   Rank get_local_rank_count() const { return slots[0].size(); }
   bool contains_rank(Rank rank) const { return rank - first_rank < get_local_rank_count(); }
 
+  /// Communicator::call_ranks, for `requests` to these ranks alone.
+  std::optional<std::vector<Bytes>> call_handlers(ServiceId service, std::vector<Bytes> requests) const;
+
   RankBarrier barrier;
   Rank first_rank;
   Rank rank_count;  ///< On all nodes.

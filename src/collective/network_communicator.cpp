@@ -68,6 +68,8 @@ class NetworkCommunicator final : public LocalCommunicator {
     return node_.get_calls()->call_ranks(service, std::move(requests));
   }
 
+  CallAnnouncement announce_calls() override { return node_.get_calls()->announce_calls(); }
+
  private:
   enum class Operation : std::uint8_t { kExchange, kSparseExchange, kLocalExchange, kGather, kBroadcast };
 

@@ -47,7 +47,7 @@ NodeAggregator::NodeAggregator(Transport& transport, EpochId epoch, const std::v
       self_(find_member(members, transport.get_node_id())),
       local_ranks_(
           std::make_shared<LocalRanks>(first_ranks_[self_], members[self_].rank_count, first_ranks_.back())),
-      calls_(std::make_shared<RemoteCalls>(transport, epoch, members, local_ranks_)),
+      calls_(std::make_shared<RemoteCalls>(transport, epoch, members, local_ranks_, options)),
       router_(std::make_shared<Router>(transport, epoch, list_nodes(members), options,
                                        std::bind_front(&RemoteCalls::abort_ranks, calls_))),
       results_(members[self_].rank_count) {}

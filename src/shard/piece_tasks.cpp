@@ -66,7 +66,7 @@ class BatchBuilder {
 
   void finish_batches() {
     end_batch();
-    processor_.finish_batches();
+    if (processor_.finish_batches) processor_.finish_batches();
   }
 
  private:
@@ -144,6 +144,9 @@ class TaskRunner {
     const Clock::time_point start_time = Clock::now();
     const Clock::duration start_processor_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     BatchBuilder batch(processor_);
+    // The ranks of a node have similar batches, whose lookups can share their messages.
+    const CallAnnouncement announcement =
+        processor_.finish_batches ? nullptr : shard_.communicator.announce_calls();
     std::size_t count = 0;
     while (std::optional<PieceTask> task = queue_.take_task()) {
       read_missing_pieces(*task, *own_reader_);

@@ -58,8 +58,9 @@ struct TaskProcessor {
   void (*prepare_theft)(PieceTask&) = [](PieceTask&) {};
   /// Of a rank's own tasks. Each batch sends a request to every node, and requests the hot targets again.
   std::size_t min_batch_count = 1;
-  /// Completes what `process_batch` has deferred. Called whenever no further batch is at hand.
-  std::function<void()> finish_batches = [] {};
+  /// Completes what `process_batch` has deferred. Called whenever no further batch is at hand. If it is set,
+  /// other threads make the lookups, and the processor announces them (Communicator::announce_calls).
+  std::function<void()> finish_batches;
 };
 
 /// Collective: one exchange, at the end. Passes each of the ascending `tasks` of each rank to the `processor`

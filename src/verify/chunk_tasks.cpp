@@ -162,9 +162,17 @@ class Batch {
         input_pieces_(list_input_pieces(tasks_)),
         signature_pieces_(list_signature_pieces(tasks_)) {
     const std::launch policy = choose_launch_policy(checker.context.shard, tasks_);
-    selection_ =
-        std::async(policy, [this] { return select_ancestors(checker_.ancestry, signature_pieces_); });
-    mapped_targets_ = std::async(policy, [this] {
+    const auto start_lookup = [&](auto look_up) {
+      CallAnnouncement announcement =
+          policy == std::launch::async ? checker.context.shard.communicator.announce_calls() : nullptr;
+      return std::async(policy, [look_up, announcement = std::move(announcement)]() mutable {
+        // The future keeps this closure.
+        const CallAnnouncement ending_announcement = std::move(announcement);
+        return look_up();
+      });
+    };
+    selection_ = start_lookup([this] { return select_ancestors(checker_.ancestry, signature_pieces_); });
+    mapped_targets_ = start_lookup([this] {
       return input_pieces_.empty() ? Buffer<StateId>() : checker_.reachability->map_targets(input_pieces_);
     });
   }

@@ -68,6 +68,7 @@ class CheckedCommunicator : public Communicator {
   std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
     return inner_.call_ranks(service, std::move(requests));
   }
+  CallAnnouncement announce_calls() override { return inner_.announce_calls(); }
 
  private:
   Communicator& inner_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "collective/call_bundler.h"
 #include "collective/in_process.h"
 #include "tests/support/test_groups.h"
 #include "tests/support/wait_until.h"
@@ -59,6 +60,71 @@ TEST(RankServiceTest, RepeatsCallAfterLostConnection) {
     exchange_summaries(communicator, {});
   });
   EXPECT_GE(call_count, 2);
+}
+
+/// Only a complete bundle ends a wait.
+constexpr RoutingOptions kUnlimitedCallDelay{.call_delay_per_node = std::chrono::hours(1)};
+
+/// Runs `call_rank` on three announced ranks of node 0. The fourth rank has `handler`. Returns the bytes that
+/// node 0 has sent for the calls.
+std::uint64_t run_bundle(TestGroups& network, const CallHandler& handler,
+                         const std::function<void(Rank, const RankService&)>& call_rank) {
+  const auto callers = network.get_registry(0).create_group(kEpoch, {{0, 3}, {1, 1}}, kUnlimitedCallDelay);
+  const auto owner = network.get_registry(1).create_group(kEpoch, {{0, 3}, {1, 1}}, kUnlimitedCallDelay);
+  const RankService owner_service(owner->get_communicator(0), handler);
+  std::array<CallAnnouncement, 3> announcements;
+  for (CallAnnouncement& announcement : announcements)
+    announcement = callers->get_communicator(0).announce_calls();
+  run_local_ranks(*callers, [&](Communicator& communicator) {
+    const CallAnnouncement announcement = std::move(announcements[communicator.get_rank()]);
+    call_rank(communicator.get_rank(), RankService(communicator, handler));
+  });
+  return callers->get_progress().bytes_sent;
+}
+
+TEST(RankServiceTest, SendsAnnouncedCallsInOneMessage) {
+  TestGroups network(2);
+  const auto handler = [](ByteSpan request) {
+    if (request[0] == kInvalidRequest) throw CorruptDataError("the request is invalid");
+    return Bytes(request);
+  };
+  const std::uint64_t bytes_sent = run_bundle(network, handler, [](Rank rank, const RankService& service) {
+    const Bytes request{static_cast<std::byte>(rank)};
+    if (rank == 1) {
+      EXPECT_THROW(service.try_call_rank(3, {kInvalidRequest}), CorruptDataError);
+    } else {
+      EXPECT_EQ(service.try_call_rank(3, request), request);
+      // The end of the announcement of rank 1 completes this bundle.
+      EXPECT_EQ(service.try_call_rank(3, request), request);
+    }
+  });
+  // A call has its size, its service, the size of its request, and the request.
+  EXPECT_EQ(bytes_sent, 2 * sizeof kEpoch + 5 * (sizeof(ServiceId) + 3));
+}
+
+TEST(RankServiceTest, RepeatsEachCallOfLostBundle) {
+  TestGroups network(2);
+  std::atomic<int> call_count = 0;
+  const auto handler = [&](ByteSpan request) {
+    if (++call_count != 2) return Bytes(request);
+    network.get_transport(0).disconnect_peer(1);
+    throw UnavailableError("the reply must not overtake the disconnection");
+  };
+  run_bundle(network, handler, [](Rank rank, const RankService& service) {
+    const Bytes request{static_cast<std::byte>(rank)};
+    EXPECT_EQ(service.try_call_rank(3, request), request);
+  });
+  EXPECT_GE(call_count, 5);
+}
+
+TEST(CallBundlerTest, EndsOnlyTheWaitsOfSimilarCallsAtTimeout) {
+  CallBundler<int> bundler;
+  for (int caller = 0; caller < 3; ++caller) bundler.add_caller();
+  auto wide_bundle =
+      std::async(std::launch::async, [&] { return bundler.join_bundle(1, std::chrono::hours(1)); });
+  EXPECT_THAT(bundler.join_bundle(2, std::chrono::milliseconds(20)), testing::ElementsAre(2));
+  bundler.abort();
+  EXPECT_THAT(wide_bundle.get(), testing::ElementsAre(1));
 }
 
 TEST(RankServiceTest, ReportsSilentNodeUntilAborted) {

@@ -91,6 +91,7 @@ class TracingCommunicator final : public Communicator {
   }
   HandlerTable& get_handlers() override { return communicator_.get_handlers(); }
   std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override;
+  CallAnnouncement announce_calls() override { return communicator_.announce_calls(); }
 
  private:
   CollectiveTrace::Timestamp read_timestamp() const;
