@@ -364,6 +364,33 @@ TEST(ReachabilityTest, SearchesTheTreesOfARuleSetWithoutAFallback) {
   }
 }
 
+// The rows that set a flag of the product inherit that transition from rows of other trees.
+TEST(ReachabilityTest, SearchesTheTreesOfAProductInFewOperations) {
+  const Automaton input = make_generator({.family = "product",
+                                          .state_count = 200'000,
+                                          .symbol_count = 16,
+                                          .depth = 20,
+                                          .numbering = StateNumbering::kHashed})
+                              ->generate_automaton();
+  const OperationCounts counts =
+      check_search(input, kRankCount, /*shares_memory=*/false, {.min_swept_state_count = 0});
+  EXPECT_FALSE(counts.has_resumable_search);
+  EXPECT_LE(counts.reachability, 48);
+}
+
+// A copy has no predecessor, so it must not become the parent of a state of the counter.
+TEST(ReachabilityTest, SearchesACounterBesideUnreachableCopiesOfItsStates) {
+  constexpr StateId kLevelCount = 50'000;
+  Automaton input{{2 * kLevelCount, 1, 0}, {1, Buffer<Label>(2 * kLevelCount, 0)}};
+  for (StateId state = 0; state < 2 * kLevelCount; ++state)
+    input.rows.targets.push_back((state + 1) % kLevelCount);
+  for (const std::uint32_t batch_record_count : {1000, 100'000}) {
+    EXPECT_FALSE(check_search(input, 2, /*shares_memory=*/false,
+                              {.min_swept_state_count = 0, .batch_record_count = batch_record_count})
+                     .has_resumable_search);
+  }
+}
+
 TEST(ReachabilityTest, FallsBackFromTheTreesOfADeepAutomaton) {
   RandomEngine random(1);
   const Automaton input = make_chains_with_back_edges(random, 12, kDepth);

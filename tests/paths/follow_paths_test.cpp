@@ -108,39 +108,34 @@ TEST(FollowPaths, FindsRootsAndDepths) {
   }
 }
 
-TEST(FollowPaths, FindsNestedPositions) {
-  const auto get_priority = [](StateId state) { return static_cast<std::uint8_t>(state % 5); };
+TEST(FollowPaths, FindsOuterPositions) {
   for (const auto& [name, graph] : make_graphs()) {
     SCOPED_TRACE(name);
     const Successors& parents = graph;
     Successors inner_parents = parents;
     for (StateId state = 0; state < kStateCount; state += 97) inner_parents[state] = kNoState;
     const Successors forest = cut_cycles(inner_parents);
-    std::vector<TreePosition> inner(kStateCount);
+    const auto get_priority = [&](StateId state) { return forest[state] == kNoState ? 1 + state % 5 : 0; };
     std::vector<TreePosition> outer(kStateCount);
     run_configurations(
         [&](const Shard& shard, const PathLimits& limits) {
           Buffer<StateId> local_parents;
           Buffer<std::uint8_t> priorities;
-          Bitmap is_inner_root(shard.local_state_count);
+          Buffer<StateId> local_inner_parents;
           for (LocalIndex index{}; index < shard.local_state_count; ++index) {
             const StateId state = shard.get_state(index);
             local_parents.push_back(parents[state]);
-            priorities.push_back(get_priority(state));
-            if (inner_parents[state] == kNoState) is_inner_root.set_bit(index);
+            local_inner_parents.push_back(inner_parents[state]);
+            priorities.push_back(state % 5);
           }
-          const NestedPositions results =
-              find_nested_positions(shard, local_parents, is_inner_root, priorities, limits);
-          for (LocalIndex index{}; index < shard.local_state_count; ++index) {
-            inner[shard.get_state(index)] = results.inner[index];
-            outer[shard.get_state(index)] = results.outer[index];
-          }
+          const Buffer<TreePosition> results = find_outer_positions(
+              shard, local_parents, find_tree_positions(shard, local_inner_parents, limits), priorities,
+              limits);
+          for (LocalIndex index{}; index < shard.local_state_count; ++index)
+            outer[shard.get_state(index)] = results[index];
         },
         [&] {
           for (StateId state = 0; state < kStateCount; ++state) {
-            const bool is_root = forest[state] == kNoState;
-            ASSERT_EQ(inner[state].root, is_root ? state : inner[forest[state]].root) << state;
-            ASSERT_EQ(inner[state].depth, is_root ? 0 : inner[forest[state]].depth + 1) << state;
             const bool is_outer_root = outer[state].root == state;
             ASSERT_TRUE(is_outer_root || outer[state].root == outer.at(parents[state]).root) << state;
             ASSERT_EQ(outer[state].depth, is_outer_root ? 0 : outer[parents[state]].depth + 1) << state;
@@ -148,8 +143,7 @@ TEST(FollowPaths, FindsNestedPositions) {
             ASSERT_GE(get_priority(outer[state].root), get_priority(state)) << state;
             ASSERT_GE(get_priority(outer[state].root), get_priority(outer[parents[state]].root)) << state;
           }
-          inner.assign(kStateCount, {kNoState, 0});
-          outer = inner;
+          outer.assign(kStateCount, {kNoState, 0});
         });
   }
 }

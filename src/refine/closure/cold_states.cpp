@@ -20,8 +20,8 @@ constexpr Candidate kForkFlag = Candidate{1} << 32;
 constexpr unsigned kPriorityShift = 33;
 constexpr unsigned kHighHalfShift = 40;
 constexpr std::uint64_t kPriorityMask = 127;
-/// Of a hot predecessor, which counts as a fork, plus its degree width if there is one. That of a cold one is
-/// its edge count, plus kPrecedesPriority if it precedes the state. So a breadth-first or depth-first
+/// Of a hot predecessor, which counts as a fork, plus its degree width; but 0 if that is 0. That of a cold
+/// one is its edge count, plus kPrecedesPriority if it precedes the state. So a breadth-first or depth-first
 /// numbering gives no cycles, which would triple the exchanges of find_tree_positions.
 constexpr std::uint64_t kHotPriority = 63;
 constexpr std::uint64_t kPrecedesPriority = 16;
@@ -44,7 +44,7 @@ constexpr Candidate choose_candidate(Candidate left, Candidate right) {
 }
 
 /// Sets `weight_exponents`, `degree_widths`, and `edge_counts` for the states within `max_predecessor_count`.
-void count_edges(const Shard& shard, const SweepGraph& graph, const RegionOptions& options, ParentScope scope,
+void count_edges(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
                  ColdStates& states) {
   Buffer<std::uint32_t> counts = graph.count_predecessors();
   const std::vector<Summary> summaries = graph.get_ghosts().reduce_values(
@@ -60,10 +60,11 @@ void count_edges(const Shard& shard, const SweepGraph& graph, const RegionOption
     states.edge_counts[index] = count <= options.max_predecessor_count ? count : 0;
     if (count >= weight_unit) states.weight_exponents[index] = get_bit_width(1 + count / weight_unit) - 1;
   }
-  if (scope == ParentScope::kRegions) return;
   states.degree_widths.resize(shard.local_state_count);
   std::transform(counts.begin(), counts.begin() + shard.local_state_count, states.degree_widths.begin(),
                  get_bit_width);
+  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+  if (start.rank == shard.rank) states.degree_widths[start.index] = kStartDegreeWidth;
 }
 
 /// Lowers the limit of `edge_counts` if necessary. Returns a flag for each slot that is nonzero if it is
@@ -94,7 +95,7 @@ Buffer<std::uint8_t> publish_cold_flags(const SweepGraph& graph, StateCount stat
 
 std::uint64_t get_priority(const ColdStates& states, std::size_t index) {
   if (states.edge_counts[index] != 0) return states.edge_counts[index];
-  return kHotPriority + (states.degree_widths.empty() ? 0 : states.degree_widths[index]);
+  return states.degree_widths[index] == 0 ? 0 : kHotPriority + states.degree_widths[index];
 }
 
 /// Offers the rows of `chunk` to their hot targets. A row has many, so a cold one considers only its patches,
@@ -112,10 +113,7 @@ void add_hot_candidates(const SweepGraph& graph, const Chunk& chunk, const ColdS
   const auto outranks_reference = [&](RowOffset row, RowOffset reference) {
     return get_row_priority(row) > std::max(get_row_priority(reference), kHotPriority);
   };
-  const RowTargets& rows = graph.list_targets(chunk, is_hot, graph.select_rows(chunk, outranks_reference));
-  for (RowOffset row = 0; row < chunk.state_count; ++row) {
-    for (const Slot target : rows.get_targets(row)) add_candidate(row, target);
-  }
+  graph.for_each_target(chunk, outranks_reference, is_hot, add_candidate);
 }
 
 void choose_parents(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,
@@ -148,7 +146,8 @@ void choose_parents(const Shard& shard, const SweepGraph& graph, const RegionOpt
   if (scope == ParentScope::kAllStates) states.is_root = Bitmap(shard.local_state_count);
   for (LocalCount index = 0; index < shard.local_state_count; ++index) {
     const Candidate candidate = candidates[index];
-    const bool is_root = candidate == 0 || (candidate & kForkFlag) != 0;
+    const bool is_root =
+        candidate == 0 || (candidate & kForkFlag) != 0 || states.degree_widths[index] == kStartDegreeWidth;
     const bool has_parent = scope == ParentScope::kAllStates ? candidate != 0 : !is_root;
     states.parents[index] = has_parent ? to_id(get_state(candidate)) : kNoState;
     if (scope == ParentScope::kAllStates && is_root) states.is_root.set_bit(index);
@@ -161,7 +160,7 @@ ColdStates find_cold_states(const Shard& shard, const SweepGraph& graph, const R
                             ParentScope scope) {
   assert(options.max_predecessor_count >> (kGradeCount - 1) <= kMaxEdgesPerState);
   ColdStates states;
-  count_edges(shard, graph, options, scope, states);
+  count_edges(shard, graph, options, states);
   choose_parents(shard, graph, options, scope,
                  publish_cold_flags(graph, shard.shape.state_count, options, states.edge_counts), states);
   return states;

@@ -14,18 +14,22 @@ enum class ParentScope : std::uint8_t {
   kAllStates,
 };
 
+/// Exceeds the bit width of any number of predecessors.
+inline constexpr std::uint8_t kStartDegreeWidth = 33;
+
 /// By LocalIndex.
 struct ColdStates {
   /// The distinct predecessors of a cold state, which has at least one. 0 for a hot state.
   Buffer<std::uint8_t> edge_counts;
   /// Of a cold state, the predecessor that has the most predecessors itself, then the smallest; among those
-  /// that precede the state, if there are any. kNoState if that is a fork, or if any predecessor is hot.
+  /// that precede the state, if there are any. kNoState for the start, if that is a fork, or if any
+  /// predecessor is hot and has a predecessor.
   Buffer<StateId> parents;
   Buffer<std::uint8_t> weight_exponents;  ///< See Regions::get_weight_exponents.
-
-  // Only with ParentScope::kAllStates.
-  Bitmap is_root{0};                   ///< Whether ParentScope::kRegions would give the state no parent.
-  Buffer<std::uint8_t> degree_widths;  ///< The bit width of the number of distinct predecessors.
+  /// The bit width of the number of distinct predecessors, or kStartDegreeWidth for the start.
+  Buffer<std::uint8_t> degree_widths;
+  /// Only with ParentScope::kAllStates: whether ParentScope::kRegions would give the state no parent.
+  Bitmap is_root{0};
 };
 
 /// Collective: three exchanges. Halves RegionOptions::max_predecessor_count until there are at most four

@@ -2,7 +2,7 @@
 
 #include "refine/closure/index_builder.h"
 #include "refine/closure/radii.h"
-#include "refine/paths/root_link.h"
+#include "refine/spilled_arrays.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -23,21 +23,32 @@ RegionForest build_region_forest(const Shard& shard, const SweepGraph& graph, co
   shard.report_step({"finding trees"});
   RegionForest forest{.weight_exponents = std::move(states.weight_exponents)};
   const PathLimits limits = PathLimits::choose_limits(shard, UINT32_MAX, graph.get_memory_bytes());
-  Buffer<TreePosition> positions;
-  if (scope == ParentScope::kRegions) {
-    positions = find_tree_positions(shard, std::move(states.parents), limits);
-  } else {
-    const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
-    if (start.rank == shard.rank) states.degree_widths[start.index] = RootLink::kMaxPriority;
-    NestedPositions nested =
-        find_nested_positions(shard, states.parents, states.is_root, std::move(states.degree_widths), limits);
-    positions = std::move(nested.inner);
-    forest.spanning_forest = {std::move(states.parents), std::move(nested.outer)};
+  Buffer<StateId> region_parents = std::move(states.parents);
+  if (scope == ParentScope::kAllStates) {
+    forest.spanning_forest.parents = region_parents;
+    for (std::size_t index = 0; index < region_parents.size(); ++index)
+      region_parents[index] = states.is_root.test_bit(index) ? kNoState : region_parents[index];
   }
+  Buffer<TreePosition> positions;
+  run_with_spilled_arrays(
+      shard, limits.is_memory_short,
+      [&] { positions = find_tree_positions(shard, std::move(region_parents), limits); },
+      forest.spanning_forest.parents);
   shard.report_step({"cutting regions"});
   const RegionCuts cuts(shard, positions, states.edge_counts, options);
   forest.region_weights.append(cuts.get_weights());
   forest.regions = cuts.find_regions(positions, states.edge_counts);
+  if (scope == ParentScope::kRegions) return forest;
+
+  shard.report_step({"joining trees"});
+  run_with_spilled_arrays(
+      shard, limits.is_memory_short,
+      [&] {
+        forest.spanning_forest.positions =
+            find_outer_positions(shard, forest.spanning_forest.parents, std::move(positions),
+                                 std::move(states.degree_widths), limits);
+      },
+      forest.regions);
   return forest;
 }
 

@@ -38,20 +38,6 @@ struct MinimumLink {
   StateId minimum;
 };
 
-/// Also has the first inner root of the path, or kNoState.
-struct NestedLink : RootLink {
-  void append_path(const NestedLink& suffix) {
-    if (inner_root == kNoState && suffix.inner_root != kNoState) {
-      inner_root = suffix.inner_root;
-      inner_depth = length + suffix.inner_depth;
-    }
-    RootLink::append_path(suffix);
-  }
-
-  PackedId inner_root;
-  PackedId inner_depth;
-};
-
 AncestorLink make_parent_link(StateId state, StateId parent) {
   return parent == kNoState ? AncestorLink::make_link(state, 0, true)
                             : AncestorLink::make_link(parent, 1, false);
@@ -97,33 +83,6 @@ Buffer<TreePosition> list_positions(const NodeLayout& layout, const PathLimits& 
   return positions;
 }
 
-/// Collective. Like find_nested_positions, for one forest after the other.
-NestedPositions find_positions_separately(const Shard& shard, Buffer<StateId>& parents,
-                                          const Bitmap& is_inner_root, Buffer<std::uint8_t> priorities,
-                                          const PathLimits& limits) {
-  Buffer<RootLink> links(parents.size());
-  for (LocalIndex index{}; index < links.size(); ++index)
-    links[index] = {parents[index], 1, shard.get_state(index), priorities[index], 0};
-  priorities = {};
-  NestedPositions positions;
-  const auto find_outer_positions = [&] {
-    follow_paths(NodeLayout(shard), limits, links);
-    positions.outer.resize(links.size());
-    std::ranges::transform(std::exchange(links, {}), positions.outer.begin(), [](const RootLink& link) {
-      return TreePosition{link.root, link.distance};
-    });
-  };
-  run_with_spilled_arrays(shard, limits.is_memory_short, find_outer_positions, parents);
-  Buffer<StateId> inner_parents(parents.size());
-  for (std::size_t index = 0; index < parents.size(); ++index)
-    inner_parents[index] = is_inner_root.test_bit(index) ? kNoState : parents[index];
-  run_with_spilled_arrays(
-      shard, limits.is_memory_short,
-      [&] { positions.inner = find_tree_positions(shard, std::move(inner_parents), limits); }, parents,
-      positions.outer);
-  return positions;
-}
-
 }  // namespace
 
 Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> parents,
@@ -136,32 +95,32 @@ Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> par
   return list_positions(layout, limits, parents, std::move(links));
 }
 
-NestedPositions find_nested_positions(const Shard& shard, Buffer<StateId>& parents,
-                                      const Bitmap& is_inner_root, Buffer<std::uint8_t> priorities,
-                                      const PathLimits& limits) {
-  if (is_true_on_any_rank(shard.communicator, limits.is_memory_short))
-    return find_positions_separately(shard, parents, is_inner_root, std::move(priorities), limits);
-  const NodeLayout layout(shard);
-  Buffer<NestedLink> links(parents.size());
+Buffer<TreePosition> find_outer_positions(const Shard& shard, Buffer<StateId>& parents,
+                                          Buffer<TreePosition> inner_positions,
+                                          Buffer<std::uint8_t> priorities, const PathLimits& limits) {
+  Buffer<RootLink> links(parents.size());
   for (LocalIndex index{}; index < links.size(); ++index) {
-    const StateId state = shard.get_state(index);
-    links[index] = {{parents[index], 1, state, priorities[index], 0},
-                    is_inner_root.test_bit(index) ? state : kNoState,
-                    0};
+    const auto [root, depth] = inner_positions[index];
+    const bool skips = depth != 0 && depth < kMaxTreeDepth;
+    links[index] = {skips ? root : parents[index], skips ? depth : 1, shard.get_state(index),
+                    depth == 0 ? priorities[index] + 1U : 0, 0};
   }
+  inner_positions = {};
   priorities = {};
-  follow_paths(layout, limits, links);
-  NestedPositions positions{Buffer<TreePosition>(links.size()), Buffer<TreePosition>(links.size())};
-  for (LocalIndex index{}; index < links.size(); ++index) {
-    positions.inner[index] = {links[index].inner_root, links[index].inner_depth};
-    positions.outer[index] = {links[index].root, links[index].distance};
-  }
-  links = {};
-  Buffer<AncestorLink> inner_links(parents.size());
-  std::ranges::transform(std::exchange(positions.inner, {}), inner_links.begin(), [](TreePosition position) {
-    return AncestorLink::make_link(position.root, position.depth, true);
-  });
-  positions.inner = list_positions(layout, limits, parents, std::move(inner_links));
+  const NodeLayout layout(shard);
+  Buffer<TreePosition> positions;
+  const auto find_positions = [&] {
+    // The links lead only to inner roots and their parents, so contraction is rarely worth its exchanges.
+    constexpr std::size_t kAmpleDoubledFactor = 3;
+    PathLimits target_limits = limits;
+    if (!limits.is_memory_short) target_limits.max_doubled_count *= kAmpleDoubledFactor;
+    if (!try_follow_target_paths(layout, target_limits, links)) follow_paths(layout, limits, links);
+    positions.resize(links.size());
+    std::ranges::transform(std::exchange(links, {}), positions.begin(), [](const RootLink& link) {
+      return TreePosition{link.root, link.distance};
+    });
+  };
+  run_with_spilled_arrays(shard, limits.is_memory_short, find_positions, parents);
   return positions;
 }
 

@@ -22,17 +22,11 @@ inline Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<State
   return find_tree_positions(shard, std::move(parents), PathLimits::choose_limits(shard));
 }
 
-/// Two forests over the same parents.
-struct NestedPositions {
-  Buffer<TreePosition> inner;  ///< Of find_tree_positions, without the parents of the inner roots.
-  Buffer<TreePosition> outer;  ///< The root is the ancestor of highest priority; see RootLink.
-};
-
-/// Collective. Finds both forests in the exchanges of one, and takes 44 bytes a state; or one after the
-/// other, in 20, if any rank is short of memory. All arrays are by LocalIndex, and `parents` keeps its
-/// elements. Requires that each state without a parent is an inner root.
-NestedPositions find_nested_positions(const Shard& shard, Buffer<StateId>& parents,
-                                      const Bitmap& is_inner_root, Buffer<std::uint8_t> priorities,
-                                      const PathLimits& limits);
+/// Collective. Joins the trees of `inner_positions` by the `parents` of their roots. The root of a state is
+/// then the inner root of highest priority among its ancestors; see RootLink. All arrays are by LocalIndex,
+/// and `parents` keeps its elements.
+Buffer<TreePosition> find_outer_positions(const Shard& shard, Buffer<StateId>& parents,
+                                          Buffer<TreePosition> inner_positions,
+                                          Buffer<std::uint8_t> priorities, const PathLimits& limits);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -1,35 +1,27 @@
-// An *entry* is a state with a transition to its own root, as almost every state of a rule set is. A tree is
-// reachable if its root or one of its entries is.
+// An *entry* is a root, or a state with a transition to its own root, as almost every state of a rule set is.
+// A tree is reachable if one of its entries is. So the transitions into entries are the edges of a TreeGraph,
+// and each state of a visited tree gets the depth of its root plus its distance.
 //
-// A *pass* finds transitions between trees, follows them from root to root in *steps*, and then gives each
-// state the depth of its root plus its distance. The first pass considers transitions into roots and entries.
-// Later sweeps consider all from a visited to an unvisited state, so one that finds none proves the search
-// finished. That allows any record to be dropped if its message is full.
+// A tree may also be entered only through other states. So each *pass* follows all transitions from visited
+// to unvisited states, until that reaches an entry. One that finds no transition proves the search finished.
 #include "refine/reachability/tree_search.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "base/pair_codec.h"
+#include "refine/paths/follow_paths.h"
 #include "refine/paths/root_link.h"
-#include "refine/paths/saved_links.h"
-#include "refine/recent_states.h"
+#include "refine/reachability/tree_graph.h"
 #include "refine/spilled_arrays.h"
-#include "shard/lookup.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
 // Either limit costs about as much as the shortcuts of a DepthSearch.
-constexpr unsigned kMaxPassCount = 8;
-constexpr unsigned kMaxStepCount = 96;
-/// From this pass on, every second one follows the parents in place of a sweep.
-constexpr unsigned kFirstParentPass = 3;
-constexpr std::size_t kEdgeCacheSize = 1U << 16;
-
-/// Saturates below kUnvisitedDepth.
-SearchDepth add_depths(SearchDepth depth, std::uint64_t distance) {
-  return to_id(std::min<std::uint64_t>(depth + distance, kUnvisitedDepth - 1));
-}
+constexpr unsigned kMaxSlowPassCount = 5;  ///< A *slow* pass leaves over half of the unvisited states.
+constexpr unsigned kMaxStepCount = 192;
+/// The sweeps of a pass. Together they cost about as much as following the parents.
+constexpr unsigned kMaxLevelCount = 3;
+/// After this many slow passes, another one is followed by the parents even if the sweeps reach an entry.
+constexpr unsigned kSlowPassesBeforeParents = 2;
 
 /// Codes values of up to 62 bits as the high halves of PairCodec, which suits runs of equal ones.
 struct RepetitionCodec {
@@ -52,17 +44,6 @@ struct RepetitionCodec {
   };
 };
 
-/// The records that a rank sends to one other in an exchange.
-std::size_t get_message_capacity(const RefineContext& context) {
-  constexpr std::uint64_t kStatesPerRecord = 4;
-  constexpr std::uint64_t kMinCapacity = 256;
-  const Shard& shard = context.shard;
-  const std::uint64_t record_count = std::min<std::uint64_t>(
-      shard.shape.state_count / shard.rank_count / kStatesPerRecord, context.options.batch_record_count);
-  return record_count / shard.rank_count +
-         std::min<std::uint64_t>(kMinCapacity, context.options.batch_record_count);
-}
-
 class TreeSearch {
  public:
   TreeSearch(const RefineContext& context, const SweepGraph& graph, SpanningForest forest)
@@ -70,133 +51,183 @@ class TreeSearch {
         shard_(context.shard),
         graph_(graph),
         parents_(std::move(forest.parents)),
-        positions_(std::move(forest.positions)),
-        depths_(positions_.size(), kUnvisitedDepth),
-        is_entry_(positions_.size()) {
-    for (LocalIndex index{}; index < positions_.size(); ++index) {
-      if (positions_[index].root == shard_.shape.start_state) visit_member(index, 0);
-    }
-  }
+        positions_(std::move(forest.positions)) {}
 
   TreeSearchResult run_passes() && {
-    enum Counter { kUnvisitedCount, kMaxDepth };
-    for (unsigned pass = 0;; ++pass) {
-      const bool follows_parents = pass >= kFirstParentPass && (pass - kFirstParentPass) % 2 == 0;
-      Buffer<std::uint8_t> is_selected(graph_.get_slot_count());
-      Summary summary{};
-      for (std::size_t index = 0; index < depths_.size(); ++index) {
-        const bool is_unvisited = depths_[index] == kUnvisitedDepth;
-        is_selected[index] =
-            is_unvisited && !follows_parents && (pass > 0 || positions_[index].depth == 0) ? 1 : 0;
-        summary[kUnvisitedCount] += is_unvisited ? 1 : 0;
-        summary[kMaxDepth] = std::max<std::uint64_t>(summary[kMaxDepth], is_unvisited ? 0 : depths_[index]);
-      }
-      const std::vector<Summary> summaries = graph_.get_ghosts().push_values(std::span(is_selected), summary);
-      const StateCount unvisited_count = sum_summaries(summaries, kUnvisitedCount);
-      if (find_max_summary(summaries, kMaxDepth) + unvisited_count >= kUnvisitedDepth - 1) return {};
-      context_.report_reached_states(shard_.shape.state_count - unvisited_count);
-      if (unvisited_count == 0) return {std::move(depths_), true};
-      if (pass == kMaxPassCount || step_count_ >= kMaxStepCount) return {std::move(depths_), false};
-      if (follows_parents) {
+    run_with_spilled_arrays(
+        shard_, is_memory_short_,
+        [&] {
+          find_entries();
+          find_edges();
+          trees_.finish_edges();
+        },
+        parents_);
+    depths_.assign(positions_.size(), kUnvisitedDepth);
+    StateCount old_count = shard_.shape.state_count;
+    for (unsigned slow_pass_count = 0;;) {
+      visit_trees();
+      Buffer<std::uint8_t> is_unvisited(graph_.get_slot_count());
+      const std::optional<StateCount> unvisited_count = publish_unvisited_flags(is_unvisited);
+      if (!unvisited_count) return {};
+      if (*unvisited_count == 0) return {std::move(depths_), true};
+      const bool is_slow = *unvisited_count > std::exchange(old_count, *unvisited_count) / 2;
+      slow_pass_count += is_slow ? 1 : 0;
+      if (slow_pass_count > kMaxSlowPassCount || step_count_ >= kMaxStepCount)
+        return {std::move(depths_), false};
+      const LevelOutcome outcome = visit_levels(std::move(is_unvisited));
+      if (outcome == LevelOutcome::kFinished) return finish_search();
+      if (outcome == LevelOutcome::kNoEntry || (is_slow && slow_pass_count > kSlowPassesBeforeParents))
         follow_parents();
-      } else {
-        sweep_rows(std::exchange(is_selected, {}), /*is_first_pass=*/pass == 0);
-      }
-      if (pass == 0)
-        run_with_spilled_arrays(
-            shard_, is_memory_short_, [&] { find_edges_to_entries(); }, parents_);
-      if (run_steps()) {
-        visit_trees();
-      } else if (pass > 0 && !follows_parents) {
-        return {std::move(depths_), true};
-      }
     }
   }
 
  private:
-  /// With `target` kNoState, an *offer* of `depth` to the state `index`. Otherwise an *edge*: a path of
-  /// length `depth` leads from the root `index` to `entry`, which is `target` or has a transition to it.
-  struct Record {
-    LocalIndex index;
-    PackedId depth;
-    PackedId entry = kNoState;
-    PackedId target = kNoState;
-  };
+  enum class LevelOutcome : std::uint8_t { kFinished, kEntry, kNoEntry };
 
-  void visit_member(LocalIndex index, SearchDepth root_depth) {
-    depths_[index] = std::min(depths_[index], add_depths(root_depth, positions_[index].depth));
-    positions_[index].root = kNoState;
+  void report_chunk(const Chunk& chunk) const {
+    shard_.report_step({"searching the trees", chunk.first_index, shard_.local_state_count});
   }
 
-  /// Returns false if the message is full.
-  bool send_record(StateId state, SearchDepth depth, StateId entry = kNoState, StateId target = kNoState) {
-    const StateLocation owner = shard_.placement.locate_state(state);
-    if (outbox_[owner.rank].size() >= message_capacity_) return false;
-    outbox_[owner.rank].push_back({owner.index, depth, entry, target});
-    return true;
-  }
-
-  /// Offers `depth` to `entry`, and 1 more to `target` if that is another state.
-  void send_offers(StateId entry, StateId target, SearchDepth depth) {
-    ++offer_count_;
-    if (offered_states_.contains_state(target) || !send_record(entry, depth)) return;
-    if (entry == target || send_record(target, add_depths(depth, 1))) offered_states_.insert_state(target);
-  }
-
-  /// The unvisited state `source` has a transition to `entry`; see Record.
-  void send_edge(std::size_t source, StateId entry, StateId target) {
-    const TreePosition position = positions_[source];
-    const std::uint64_t key = mix_bits(position.root) + target;
-    if (std::exchange(recent_edges_[key % kEdgeCacheSize], key) != key)
-      send_record(position.root, position.depth + 1, entry, target);
-  }
-
-  /// Adds the transitions into the selected slots. The first pass also finds the entries.
-  void sweep_rows(const Buffer<std::uint8_t>& is_selected, bool is_first_pass) {
-    const Bitmap is_affected = graph_.find_affected_chunks<std::uint8_t>(is_selected);
+  /// Collective.
+  void find_entries() {
+    Buffer<std::uint8_t> is_root(graph_.get_slot_count());
+    std::ranges::transform(positions_, is_root.begin(),
+                           [](TreePosition position) { return position.depth == 0 ? 1 : 0; });
+    graph_.get_ghosts().push_values(std::span(is_root));
     for (const Chunk& chunk : shard_.chunks) {
-      shard_.report_step({"searching the trees", chunk.first_index, shard_.local_state_count});
-      if (!is_affected.test_bit(chunk.first_index >> shard_.chunk_bits)) continue;
-      const std::span depths(&depths_[chunk.first_index], chunk.state_count);
-      if (!is_first_pass && std::ranges::min(depths) == kUnvisitedDepth) continue;
-      const RowTargets& rows = graph_.list_targets(chunk, [&](Slot slot) { return is_selected[slot] != 0; });
+      report_chunk(chunk);
+      const RowTargets& rows = graph_.list_targets(chunk, [&](Slot slot) { return is_root[slot] != 0; });
       for (RowOffset row = 0; row < chunk.state_count; ++row) {
         const std::size_t index = chunk.first_index + row;
-        const bool is_visited = depths_[index] != kUnvisitedDepth;
-        if (!is_visited && !is_first_pass) continue;
-        for (const Slot slot : rows.get_targets(row)) {
-          const StateId target = graph_.get_ghosts().get_state(slot);
-          if (is_visited) {
-            send_offers(target, target, add_depths(depths_[index], 1));
-          } else if (target == positions_[index].root) {
-            is_entry_.set_bit(index);
-          } else {
-            send_edge(index, target, target);
-          }
-        }
+        bool is_entry = is_root[index] != 0;
+        for (const Slot slot : rows.get_targets(row))
+          is_entry |= graph_.get_ghosts().get_state(slot) == positions_[index].root;
+        if (is_entry) is_entry_.set_bit(index);
       }
     }
   }
 
-  /// Collective. Reads only the patches: a row that leaves its tree mostly does so in one.
-  void find_edges_to_entries() {
+  /// Collective. A row in the tree of its reference adds edges only in its patches.
+  void find_edges() {
     Buffer<StateId> entry_roots(graph_.get_slot_count());  // Plus 1, or 0 for a state that is no entry.
     for (std::size_t index = 0; index < positions_.size(); ++index)
       entry_roots[index] = is_entry_.test_bit(index) ? positions_[index].root + 1 : 0;
     graph_.get_ghosts().push_values<StateId, RepetitionCodec>(entry_roots);
     for (const Chunk& chunk : shard_.chunks) {
-      graph_.for_each_patch(chunk, [&](RowOffset row, Slot slot) {
-        const std::size_t index = chunk.first_index + row;
+      report_chunk(chunk);
+      const TreePosition* positions = &positions_[chunk.first_index];
+      const auto add_edge = [&](RowOffset row, Slot slot) {
         const StateId root = entry_roots[slot] - 1;
-        if (entry_roots[slot] == 0 || root == positions_[index].root) return;
-        const StateId entry = graph_.get_ghosts().get_state(slot);
-        if (depths_[index] == kUnvisitedDepth) {
-          send_edge(index, entry, root);
-        } else {
-          send_offers(entry, root, add_depths(depths_[index], 1));
-        }
-      });
+        if (root == positions[row].root || root == kNoState) return;
+        trees_.add_edge(positions[row].root,
+                        {root, graph_.get_ghosts().get_state(slot), positions[row].depth + 1});
+      };
+      graph_.for_each_patch(chunk, add_edge);
+      graph_.for_each_target(
+          chunk,
+          [&](RowOffset row, RowOffset reference) {
+            return positions[row].root != positions[reference].root;
+          },
+          [&](Slot slot) { return entry_roots[slot] != 0; }, add_edge);
     }
+  }
+
+  void lower_depth(LocalIndex index, SearchDepth depth) {
+    if (depths_[index] == kUnvisitedDepth) has_new_visits_.set_bit(index >> shard_.chunk_bits);
+    depths_[index] = std::min(depths_[index], depth);
+  }
+
+  /// Visits an unvisited state by itself. Returns whether it is an entry.
+  bool visit_state(LocalIndex index, SearchDepth depth) {
+    lower_depth(index, depth);
+    if (!is_entry_.test_bit(index)) return false;
+    trees_.add_offer({positions_[index].root, shard_.get_state(index), depth});
+    return true;
+  }
+
+  /// Collective. A member that was visited by itself is lowered too, so that its children are deeper.
+  void visit_trees() {
+    step_count_ += trees_.follow_edges(kMaxStepCount - step_count_);
+    trees_.list_visited_members(positions_, [&](LocalIndex index, const TreeVisit& visit) {
+      lower_depth(index, shard_.get_state(index) == visit.entry
+                             ? SearchDepth{visit.depth}
+                             : add_depths(visit.get_root_depth(), positions_[index].depth));
+      positions_[index].root = kNoState;
+    });
+  }
+
+  /// Collective. Sets a flag for each unvisited slot. Returns the number of unvisited states, or nothing if
+  /// their depths could overflow.
+  std::optional<StateCount> publish_unvisited_flags(std::span<std::uint8_t> is_unvisited) const {
+    enum Counter { kUnvisitedCount, kDepthLimit };
+    StateCount local_count = 0;
+    SearchDepth depth_limit = 0;
+    for (std::size_t index = 0; index < depths_.size(); ++index) {
+      const SearchDepth next_depth = depths_[index] + 1;  // 0 for kUnvisitedDepth.
+      local_count += is_unvisited[index] = next_depth == 0 ? 1 : 0;
+      depth_limit = std::max(depth_limit, next_depth);
+    }
+    const std::vector<Summary> summaries =
+        graph_.get_ghosts().push_values(is_unvisited, {local_count, depth_limit});
+    const StateCount unvisited_count = sum_summaries(summaries, kUnvisitedCount);
+    if (find_max_summary(summaries, kDepthLimit) + unvisited_count >= kUnvisitedDepth) return std::nullopt;
+    context_.report_reached_states(shard_.shape.state_count - unvisited_count);
+    return unvisited_count;
+  }
+
+  /// Collective. Reports the states that the last levels have visited.
+  TreeSearchResult finish_search() {
+    const StateCount local_count = depths_.size() - std::ranges::count(depths_, kUnvisitedDepth);
+    context_.report_reached_states(sum_summaries(exchange_summaries(shard_.communicator, {local_count}), 0));
+    return {std::move(depths_), true};
+  }
+
+  /// Sets the `offers` of the selected slots that the chunks with new visits lead to, and deselects those.
+  /// Returns their number.
+  std::uint64_t make_offers(std::span<std::uint8_t> is_selected, std::span<SearchDepth> offers) {
+    const Bitmap is_affected = graph_.find_affected_chunks<std::uint8_t>(is_selected);
+    const Bitmap has_new_visits = std::exchange(has_new_visits_, Bitmap(shard_.chunks.size()));
+    std::uint64_t offer_count = 0;
+    for (std::size_t chunk_index = 0; chunk_index < shard_.chunks.size(); ++chunk_index) {
+      if (!is_affected.test_bit(chunk_index) || !has_new_visits.test_bit(chunk_index)) continue;
+      const Chunk& chunk = shard_.chunks[chunk_index];
+      report_chunk(chunk);
+      const SearchDepth* depths = &depths_[chunk.first_index];
+      const auto add_offer = [&](RowOffset row, Slot slot) {
+        if (depths[row] == kUnvisitedDepth || is_selected[slot] == 0) return;
+        is_selected[slot] = 0;
+        offers[slot] = depths[row] + 1;
+        ++offer_count;
+      };
+      graph_.for_each_patch(chunk, add_offer);
+      graph_.for_each_target(
+          chunk,
+          [&](RowOffset row, RowOffset reference) {
+            return depths[row] != kUnvisitedDepth && depths[reference] == kUnvisitedDepth;
+          },
+          [&](Slot slot) { return is_selected[slot] != 0; }, add_offer);
+    }
+    return offer_count;
+  }
+
+  /// Collective: two exchanges a level.
+  LevelOutcome visit_levels(Buffer<std::uint8_t> is_unvisited) {
+    Buffer<SearchDepth> offers;
+    for (unsigned level = 0; level < kMaxLevelCount; ++level) {
+      offers.assign(graph_.get_slot_count(), 0);
+      const std::uint64_t offer_count = make_offers(is_unvisited, offers);
+      const std::vector<Summary> summaries = graph_.get_ghosts().reduce_values(
+          std::span(offers), [](SearchDepth left, SearchDepth right) { return std::max(left, right); },
+          {offer_count});
+      if (sum_summaries(summaries, 0) == 0) return LevelOutcome::kFinished;
+      bool has_entry = false;
+      for (LocalIndex index{}; index < depths_.size(); ++index) {
+        if (offers[index] != 0 && depths_[index] == kUnvisitedDepth)
+          has_entry |= visit_state(index, offers[index]);
+      }
+      if (is_true_on_any_rank(shard_.communicator, has_entry)) return LevelOutcome::kEntry;
+    }
+    return LevelOutcome::kNoEntry;
   }
 
   /// Collective. Visits each state that has a visited ancestor. That passes a tree whose root is far behind
@@ -206,7 +237,8 @@ class TreeSearch {
     run_with_spilled_arrays(
         shard_, is_memory_short_, [&] { offers = find_ancestor_offers(); }, positions_);
     for (LocalIndex index{}; index < offers.size(); ++index) {
-      if (offers[index] != kUnvisitedDepth) accept_offer(index, offers[index]);
+      if (offers[index] != kUnvisitedDepth && depths_[index] == kUnvisitedDepth)
+        visit_state(index, offers[index]);
     }
   }
 
@@ -230,62 +262,6 @@ class TreeSearch {
     return offers;
   }
 
-  /// Collective. Returns whether there was any offer.
-  bool run_steps() {
-    for (bool is_first_step = true;; is_first_step = false) {
-      const Delivery<Record> delivery =
-          exchange_records(shard_.communicator, outbox_, {.summary = {std::exchange(offer_count_, 0)}});
-      if (is_first_step) store_edges(delivery.messages);
-      if (sum_summaries(delivery.summaries, 0) == 0) return !is_first_step;
-      for (const Buffer<Record>& message : delivery.messages) {
-        for (const Record& record : message) {
-          if (record.target == kNoState) accept_offer(record.index, record.depth);
-        }
-      }
-      if (++step_count_ == kMaxStepCount) return true;
-    }
-  }
-
-  void store_edges(std::span<const Buffer<Record>> messages) {
-    const std::size_t old_count = edges_.size();
-    for (const Buffer<Record>& message : messages) {
-      std::ranges::copy_if(message, std::back_inserter(edges_),
-                           [](const Record& record) { return record.target != kNoState; });
-    }
-    if (edges_.size() != old_count) std::ranges::sort(edges_, {}, &Record::index);
-  }
-
-  /// Also lowers the depth of a visited state, because the depth of its root may rely on that.
-  void accept_offer(LocalIndex index, SearchDepth depth) {
-    if (std::exchange(depths_[index], std::min(depths_[index], depth)) != kUnvisitedDepth) return;
-    const TreePosition position = positions_[index];
-    if (position.depth != 0 && is_entry_.test_bit(index))
-      send_offers(position.root, position.root, add_depths(depth, 1));
-    for (auto edge = std::ranges::lower_bound(edges_, index, {}, &Record::index);
-         edge != edges_.end() && edge->index == index; ++edge)
-      send_offers(edge->entry, edge->target, add_depths(depth, edge->depth));
-  }
-
-  /// Collective. A member that an offer has visited is lowered too, so that its children are deeper.
-  void visit_trees() {
-    Buffer<StateId> roots;
-    RecentStates listed_roots(shard_.shape.state_count);
-    for (const TreePosition& position : positions_) {
-      if (position.root != kNoState && listed_roots.insert_state(position.root))
-        roots.push_back(position.root);
-    }
-    const Buffer<SearchDepth> results = look_up_states<SearchDepth>(shard_, depths_, roots);
-    boost::unordered_flat_map<StateId, SearchDepth> root_depths;
-    for (std::size_t offset = 0; offset < roots.size(); ++offset) {
-      if (results[offset] != kUnvisitedDepth) root_depths.emplace(roots[offset], results[offset]);
-    }
-    for (LocalIndex index{}; index < positions_.size(); ++index) {
-      if (positions_[index].root == kNoState) continue;
-      if (const auto root = root_depths.find(positions_[index].root); root != root_depths.end())
-        visit_member(index, root->second);
-    }
-  }
-
   const RefineContext& context_;
   const Shard& shard_;
   const SweepGraph& graph_;
@@ -295,13 +271,10 @@ class TreeSearch {
   Buffer<StateId> parents_;
   Buffer<TreePosition> positions_;  ///< `root` is kNoState once the tree is visited.
   Buffer<SearchDepth> depths_;
-  Bitmap is_entry_;
-  Buffer<std::uint64_t> recent_edges_ = Buffer<std::uint64_t>(kEdgeCacheSize, 0);  ///< A lossy set of hashes.
-  std::vector<Record> edges_;  ///< From the roots of this rank, by ascending `index`.
-  std::size_t message_capacity_ = get_message_capacity(context_);
-  Outbox<Record> outbox_{shard_.rank_count};
-  RecentStates offered_states_{shard_.shape.state_count};
-  std::uint64_t offer_count_ = 0;  ///< Since the last exchange, including the dropped ones.
+  Bitmap is_entry_{positions_.size()};
+  Bitmap has_new_visits_{shard_.chunks.size()};  ///< By chunk, since its last make_offers.
+  TreeGraph trees_{context_,
+                   std::min<std::uint64_t>(limits_.max_gathered_count, context_.options.batch_record_count)};
   unsigned step_count_ = 0;
 };
 

@@ -78,6 +78,16 @@ class SweepGraph {
     return flags;
   }
 
+  /// Calls `visit(row, target)` for the targets for which `is_target_selected(slot)` holds, in the rows that
+  /// `is_row_selected(row, reference)` accepts, and in some others.
+  void for_each_target(const Chunk& chunk, std::predicate<RowOffset, RowOffset> auto is_row_selected,
+                       std::predicate<Slot> auto is_target_selected, auto visit) const {
+    const RowTargets& rows = list_targets(chunk, is_target_selected, select_rows(chunk, is_row_selected));
+    for (RowOffset row = 0; row < chunk.state_count; ++row) {
+      for (const Slot target : rows.get_targets(row)) visit(row, target);
+    }
+  }
+
   /// Returns the masks of the 64 symbols from `first_symbol` on for whose targets `is_selected(slot)` holds.
   /// `first_symbol` is a multiple of 64.
   std::span<const SymbolMask> mask_symbols(const Chunk& chunk, std::uint32_t first_symbol,
