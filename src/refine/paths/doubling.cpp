@@ -10,7 +10,17 @@ void LinkSubscribers::receive_requests(const LookupPlan& plan) {
       exchange_records(shard_.communicator, indexes_, {.summary = {plan.get_requested_keys().size()}});
   indexes_ = std::move(delivery.messages);
   total_count_ = sum_summaries(delivery.summaries, kSubscriptionCount);
-  is_gather_due_ = total_count_ != 0 && total_count_ <= limits_.max_gathered_count;
+  is_gather_due_ = total_count_ <= limits_.max_gathered_count;
+}
+
+void LinkSubscribers::adopt_requests(const TargetNodes& targets) {
+  indexes_.assign(shard_.rank_count, {});
+  for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
+    if (rank == shard_.rank) continue;
+    indexes_[rank].append(targets.get_received_nodes(rank));
+    sort_distinct_keys(indexes_[rank]);
+  }
+  total_count_ = targets.get_total_request_count();
 }
 
 void LinkSubscribers::receive_forwarded(Outbox<ForwardedSubscription> messages,

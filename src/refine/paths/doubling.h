@@ -4,10 +4,11 @@
 // link to the subscribers, and *forwards* their subscriptions to the owner of that link's next node. So the
 // following step needs no requests. Both ends order the subscriptions by node, so a link needs no address.
 //
-// The subscribed nodes soon shrink to the long paths, such as those of a counter. One rank finishes those.
+// The subscribed nodes soon shrink to the long paths, such as those of a counter. Those are gathered.
 #pragma once
 
 #include "refine/paths/gathered_paths.h"
+#include "refine/paths/target_nodes.h"
 #include "refine/split/mixed_exchange.h"
 #include "refine/step_limit.h"
 
@@ -29,12 +30,18 @@ class LinkSubscribers {
   /// Collective: one exchange. Replaces the subscriptions by the requests of each rank's `plan`.
   void receive_requests(const LookupPlan& plan);
 
+  /// Replaces the subscriptions by the requests of other ranks for the `targets`.
+  void adopt_requests(const TargetNodes& targets);
+
   /// Replaces the subscriptions. `summaries` are those of the exchange that has delivered `messages`.
   void receive_forwarded(Outbox<ForwardedSubscription> messages, std::span<const Summary> summaries);
 
   /// Many ranks may forward the same subscription, where a request would arrive once. So this clears `outbox`
   /// if a message exceeds this rank's share of PathLimits::max_forwarded_count. Returns the step's summary.
   Summary limit_forwarded(Outbox<ForwardedSubscription>& outbox) const;
+
+  /// Whether no rank has a subscription.
+  bool is_empty() const { return total_count_ == 0; }
 
   /// Whether few nodes have subscribers. Equal on all ranks.
   bool is_gather_due() const { return is_gather_due_; }
@@ -53,13 +60,18 @@ class LinkSubscribers {
   std::uint64_t total_count_ = 0;  ///< An upper bound on the subscriptions of all ranks.
 };
 
-/// Collective. Makes all `links` final, in at most 4 + log2(the longest path) exchanges, and one more for
+/// Collective. Makes all `links` final, in at most 2 + log2(the longest path) exchanges, and one more for
 /// each step in which subscriptions converge on a few ranks. Requires a layout whose IDs ascend with the
 /// ranks, and that there is no cycle, or that `append_path` ends a path that has passed around one. Takes
 /// about four times the memory of `links`.
+///
+/// If `targets` is not null, they are the nodes, and further `links` follow those of the nodes. The links
+/// then lead to just the nodes that this rank has requested of others, which saves an exchange.
 template <PathLink Link>
-void double_links(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links) {
+void double_links(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links,
+                  const TargetNodes* targets = nullptr) {
   const Shard& shard = layout.get_shard();
+  const std::size_t node_count = targets != nullptr ? targets->get_node_count() : links.size();
   struct ActiveLink {
     LocalIndex index;
     std::uint32_t offset;  ///< Of its next node in `nodes`.
@@ -71,13 +83,15 @@ void double_links(const NodeLayout& layout, const PathLimits& limits, Buffer<Lin
     active_links.push_back({index, narrow_cast(nodes.size())});
     nodes.push_back(links[index].next);
   }
-  LinkSubscribers subscribers(shard, limits, links.size());
-  bool needs_requests = true;
+  LinkSubscribers subscribers(shard, limits, node_count);
+  bool needs_requests = targets == nullptr;
+  if (!needs_requests) subscribers.adopt_requests(*targets);
   for (std::uint64_t step_count = 1;; ++step_count) {
     check_step_count("pointer jumping", step_count, kMaxDoublingStepCount);
     const LookupPlan plan(shard.rank_count, nodes, layout.get_locator());
     if (needs_requests) subscribers.receive_requests(plan);
-    if (subscribers.is_gather_due()) follow_gathered_paths(layout, subscribers.list_nodes(), links);
+    if (subscribers.is_empty()) return;
+    if (subscribers.is_gather_due()) return follow_gathered_paths(layout, subscribers.list_nodes(), links);
     Outbox<Link> replies(shard.rank_count);
     Outbox<ForwardedSubscription> forwarded(shard.rank_count);
     for (Rank rank = 0; rank < shard.rank_count; ++rank) {
@@ -100,9 +114,9 @@ void double_links(const NodeLayout& layout, const PathLimits& limits, Buffer<Lin
     }
     std::size_t active_count = 0;
     for (const auto [index, offset] : active_links) {
-      if (links[index].is_final()) continue;
       const std::uint32_t request = plan.get_request_indexes()[offset];
-      extend_link(layout, index, suffixes[request], links[index]);
+      index < node_count ? extend_link(layout, index, suffixes[request], links[index])
+                         : links[index].append_path(suffixes[request]);
       if (!links[index].is_final()) active_links[active_count++] = {index, next_offsets[request]};
     }
     active_links.resize(active_count);

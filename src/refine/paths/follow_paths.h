@@ -44,24 +44,28 @@ void follow_paths_in_place(const NodeLayout& layout, const PathLimits& limits, B
   run_steps([](LocalIndex, StateId) { return true; }, kMaxDoublingStepCount);
 }
 
-/// Collective. Like follow_paths, for at most PathLimits::max_doubled_count links.
+/// Collective. Like follow_paths, for at most PathLimits::max_doubled_count links. See double_links for
+/// `targets`.
 template <PathLink Link>
-void follow_few_paths(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links) {
+void follow_few_paths(const NodeLayout& layout, const PathLimits& limits, Buffer<Link>& links,
+                      const TargetNodes* targets = nullptr) {
+  const std::size_t node_count = targets != nullptr ? targets->get_node_count() : links.size();
   follow_local_paths(layout, links);
   if (layout.get_node_count() <= limits.max_gathered_count) {
-    Buffer<LocalIndex> indexes(links.size());
+    Buffer<LocalIndex> indexes(node_count);
     for (LocalIndex index{}; index < indexes.size(); ++index) indexes[index] = index;
     follow_gathered_paths(layout, indexes, links);
   } else if constexpr (CyclicPathLink<Link>) {
     Buffer<CycleLink<Link>> cycle_links(links.size());
     for (LocalIndex index{}; index < links.size(); ++index)
-      cycle_links[index] = CycleLink<Link>::wrap_link(layout.get_node(index), links[index]);
+      cycle_links[index] =
+          CycleLink<Link>::wrap_link(index < node_count ? layout.get_node(index) : kNoState, links[index]);
     links = {};
-    double_links(layout, limits, cycle_links);
+    double_links(layout, limits, cycle_links, targets);
     links.reserve(cycle_links.size());
     for (const CycleLink<Link>& link : cycle_links) links.push_back(link.tail);
   } else {
-    double_links(layout, limits, links);
+    double_links(layout, limits, links, targets);
   }
 }
 

@@ -1,50 +1,60 @@
 #pragma once
 
-#include "base/sort.h"
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "refine/paths/contraction.h"
+#include "refine/split/sections.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Collective: two exchanges. One rank makes the links of the `indexes` of all ranks final. Requires that
-/// their links lead only to such nodes.
+/// Collective: one exchange, in which each rank announces the links of its `indexes`. Makes all `links`
+/// final. Requires that they lead only to announced nodes.
 template <PathLink Link>
 void follow_gathered_paths(const NodeLayout& layout, std::span<const LocalIndex> indexes,
                            Buffer<Link>& links) {
-  struct NodeLink {
-    PackedUint64 node;  ///< Leaves no padding before any link.
-    Link link;
-  };
   const Shard& shard = layout.get_shard();
-  const Rank solver = shard.rank_count / 2;  // Rank 0 has other duties.
-  Outbox<NodeLink> outbox(shard.rank_count);
-  for (const LocalIndex index : indexes) outbox[solver].push_back({layout.get_node(index), links[index]});
-  outbox = exchange_records(shard.communicator, outbox).messages;
-
-  Buffer<SortKey<StateId, std::uint32_t>> nodes;  // With their offsets in `gathered`.
-  Buffer<Link> gathered;
-  std::vector<std::size_t> offsets{0};
-  for (Buffer<NodeLink>& message : outbox) {
-    for (const NodeLink& entry : std::exchange(message, {})) {
-      nodes.push_back({to_id(entry.node), narrow_cast(gathered.size())});
-      gathered.push_back(entry.link);
-    }
-    offsets.push_back(nodes.size());
+  Buffer<PackedId> nodes;
+  Buffer<Link> section;
+  for (const LocalIndex index : indexes) {
+    nodes.push_back(layout.get_node(index));
+    section.push_back(links[index]);
   }
-  sort_keys(nodes);
+  Bytes announcement;
+  if (!indexes.empty()) {
+    append_section(announcement, nodes);
+    append_section(announcement, section);
+  }
+  Delivery<std::byte> delivery = shard.communicator.exchange_bytes(
+      std::vector<Bytes>(shard.rank_count), 0, {.summary = {indexes.size()}, .announcement = announcement});
+
+  Buffer<Link> gathered;
+  gathered.reserve(sum_summaries(delivery.summaries, 0));
+  boost::unordered_flat_map<StateId, std::uint32_t> offsets(gathered.capacity());  // By node, in `gathered`.
+  for (Bytes& bytes : delivery.announcements) {
+    ByteReader reader(bytes);
+    read_section(reader, nodes);
+    read_section(reader, section);
+    for (const StateId node : nodes) offsets.emplace(node, narrow_cast(offsets.size()));
+    gathered.append(section);
+    bytes = {};
+  }
+  const auto find_offset = [&](StateId node) {
+    const auto entry = offsets.find(node);
+    if (entry == offsets.end() || entry->second >= gathered.size())
+      throw CorruptDataError("a link leads to a node that no rank has announced");
+    return entry->second;
+  };
   for (Link& link : gathered) {
-    if (!link.is_final())
-      link.next =
-          StateId{std::ranges::lower_bound(nodes, SortKey<StateId, std::uint32_t>(link.next, 0))->get_low()};
+    if (!link.is_final()) link.next = StateId{find_offset(link.next)};
   }
   std::vector<StateId> first_nodes(shard.rank_count + 1, 0);
-  std::fill(first_nodes.begin() + solver + 1, first_nodes.end(), to_id(nodes.size()));
+  std::fill(first_nodes.begin() + shard.rank + 1, first_nodes.end(), to_id(gathered.size()));
   follow_local_paths(NodeLayout(shard, std::move(first_nodes)), gathered);
 
-  Outbox<Link> replies(shard.rank_count);
-  for (Rank rank = 0; rank < shard.rank_count; ++rank)
-    replies[rank].append(std::span(gathered).subspan(offsets[rank], offsets[rank + 1] - offsets[rank]));
-  const Buffer<Link> results = std::move(exchange_records(shard.communicator, replies).messages[solver]);
-  for (std::size_t offset = 0; offset < indexes.size(); ++offset) links[indexes[offset]] = results[offset];
+  for (const LocalIndex index : indexes) links[index] = gathered[find_offset(layout.get_node(index))];
+  for (Link& link : links) {
+    if (!link.is_final()) link.append_path(gathered[find_offset(link.next)]);
+  }
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -73,7 +73,7 @@ struct PathLimits {
     return {.slice_size = std::min({std::max(spare_count, min_count), batch_record_count, kMaxSliceSize}),
             .max_doubled_count = std::min(min_count, kDoubledBatchCount * batch_record_count),
             .max_gathered_count = std::min<std::uint64_t>(
-                shard.shape.state_count / shard.rank_count / 8 + kMinCount, kMaxGatheredCount),
+                shard.shape.state_count / shard.rank_count / 16 + kMinCount, kMaxGatheredCount),
             .is_memory_short = shard.memory.get_spare_bytes(graph_bytes + kAmpleBytesPerState *
                                                                               shard.local_state_count) == 0,
             .spare_bytes = spare_bytes};
@@ -100,7 +100,7 @@ struct PathLimits {
 
   std::size_t slice_size;         ///< See get_slice_size.
   std::size_t max_doubled_count;  ///< The nodes in double_links.
-  /// One rank finishes up to this many nodes of double_links. Equal on all ranks.
+  /// Each rank finishes up to this many nodes of all ranks by itself. Equal on all ranks.
   std::uint64_t max_gathered_count = 0;
   /// No rank gets more forwarded subscriptions in a step of double_links than this, or 4 times the mean.
   std::uint64_t max_forwarded_count = 1U << 20;

@@ -21,6 +21,12 @@ void follow_node_paths(const TargetNodes& nodes, const PathLimits& limits, Buffe
   follow_paths(layout, limits, links);
 }
 
+Buffer<std::uint64_t> list_sums(std::span<const HashLink> links) {
+  Buffer<std::uint64_t> sums(links.size());
+  std::ranges::transform(links, sums.begin(), [](const HashLink& link) -> std::uint64_t { return link.sum; });
+  return sums;
+}
+
 Bitmap find_active_states(std::span<const std::uint8_t> flags) {
   Bitmap is_active(flags.size());
   for (std::size_t first = 0; first < flags.size(); first += Bitmap::kWordBits) {
@@ -155,8 +161,8 @@ TargetRequests PathHash::request_targets() const {
   return requests;
 }
 
-Buffer<HashLink> PathHash::make_links(TargetNodes& nodes) const {
-  const Buffer<StateId> requested_nodes = nodes.take_requested_nodes();
+Buffer<HashLink> PathHash::make_links(const TargetNodes& nodes,
+                                      std::span<const StateId> requested_nodes) const {
   Buffer<HashLink> links;
   links.reserve(nodes.get_node_count());
   for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
@@ -177,17 +183,31 @@ Buffer<HashLink> PathHash::make_links(TargetNodes& nodes) const {
   return links;
 }
 
-/// Collective. Returns the value of each of the `nodes` of this rank.
-Buffer<std::uint64_t> PathHash::solve_nodes(TargetNodes& nodes, const PathLimits& limits, bool spills) const {
-  Buffer<HashLink> links = make_links(nodes);
-  Buffer<std::uint64_t> values;
-  const auto compute_values = [&] {
-    follow_node_paths(nodes, limits, links);
-    values.reserve(links.size());
-    for (const HashLink& link : links) values.push_back(link.sum);
-    links = {};
-  };
-  run_with_spilled_arrays(shard_, spills, compute_values, states_.child_indexes);
+/// Collective. Gives each request a link too. So the requests serve as the first subscriptions, and no
+/// exchange has to answer them in the end.
+PathHash::Values PathHash::solve_requests(TargetNodes& nodes, const PathLimits& limits) const {
+  const Buffer<StateId> requested_nodes = nodes.take_requested_nodes();
+  Buffer<HashLink> links = make_links(nodes, requested_nodes);
+  links.reserve(links.size() + requested_nodes.size());
+  for (const StateId node : requested_nodes) links.push_back(HashLink::make_empty(node));
+  follow_few_paths(nodes.get_layout(), limits, links, &nodes);
+  return {list_sums(std::span(links).first(nodes.get_node_count())),
+          list_sums(std::span(links).last(requested_nodes.size()))};
+}
+
+/// Collective. Like solve_requests, with a link for each node only.
+PathHash::Values PathHash::solve_nodes(TargetNodes& nodes, const PathLimits& limits, bool spills) const {
+  Values values;
+  nodes.run_with_spilled_requests(spills, [&] {
+    Buffer<HashLink> links = make_links(nodes, nodes.take_requested_nodes());
+    const auto compute_values = [&] {
+      follow_node_paths(nodes, limits, links);
+      values.by_node = list_sums(links);
+      links = {};
+    };
+    run_with_spilled_arrays(shard_, spills, compute_values, states_.child_indexes);
+  });
+  values.by_request = nodes.deliver_values<std::uint64_t>(values.by_node);
   return values;
 }
 
@@ -195,24 +215,23 @@ Buffer<std::uint64_t> PathHash::solve_nodes(TargetNodes& nodes, const PathLimits
 Buffer<std::uint64_t> PathHash::fetch_values(const PathLimits& limits, bool spills,
                                              ValueVisitor visit_value) const {
   std::optional<TargetNodes> nodes;
-  Buffer<std::uint64_t> node_values;
-  Buffer<std::uint64_t> results;
-  const auto solve_requests = [&] {
+  Values values;
+  const auto solve_equation = [&] {
     nodes.emplace(shard_, limits, request_targets(), shard_.local_state_count, narrow_cast(lanes_.size()));
-    nodes->run_with_spilled_requests(spills, [&] { node_values = solve_nodes(*nodes, limits, spills); });
-    results = nodes->deliver_values<std::uint64_t>(node_values);
+    values =
+        nodes->get_request_load() <= 1 ? solve_requests(*nodes, limits) : solve_nodes(*nodes, limits, spills);
   };
-  run_with_spilled_arrays(shard_, spills, solve_requests, states_.blocks);
+  run_with_spilled_arrays(shard_, spills, solve_equation, states_.blocks);
   const auto visit_values = [&] {
-    const std::uint64_t* value = node_values.data();
+    const std::uint64_t* value = values.by_node.data();
     for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
       nodes->for_each_node(lane, 0, shard_.local_state_count,
                            [&](LocalIndex index) { visit_value(lane, index, *value++); });
     }
-    node_values = {};
+    values.by_node = {};
   };
-  run_with_spilled_arrays(shard_, spills, visit_values, results);
-  return results;
+  run_with_spilled_arrays(shard_, spills, visit_values, values.by_request);
+  return std::move(values.by_request);
 }
 
 Buffer<std::uint64_t> PathHash::compute_terms(const PathLimits& limits, ValueVisitor visit_value) const {

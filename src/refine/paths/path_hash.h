@@ -39,14 +39,20 @@ class PathHash {
     RankedBitmap slots;
   };
 
+  struct Values {
+    Buffer<std::uint64_t> by_node;
+    Buffer<std::uint64_t> by_request;
+  };
+
   void cache_targets();
   std::size_t count_active_before(std::size_t index) const { return active_states_.get_rank(index); }
   std::span<const Slot> find_targets(const Chunk& chunk, std::size_t lane) const;
   std::size_t count_requests() const;
   bool has_too_many_nodes() const;
   TargetRequests request_targets() const;
-  Buffer<HashLink> make_links(TargetNodes& nodes) const;
-  Buffer<std::uint64_t> solve_nodes(TargetNodes& nodes, const PathLimits& limits, bool spills) const;
+  Buffer<HashLink> make_links(const TargetNodes& nodes, std::span<const StateId> requested_nodes) const;
+  Values solve_requests(TargetNodes& nodes, const PathLimits& limits) const;
+  Values solve_nodes(TargetNodes& nodes, const PathLimits& limits, bool spills) const;
   Buffer<std::uint64_t> fetch_values(const PathLimits& limits, bool spills, ValueVisitor visit_value) const;
   Buffer<std::uint64_t> sum_lanes(Buffer<std::uint64_t> values) const;
 

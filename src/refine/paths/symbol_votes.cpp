@@ -100,24 +100,13 @@ SymbolVotes count_votes(const Shard& shard, const SweepGraph& graph, const Sweep
   return votes;
 }
 
-std::vector<Summary> exchange_with_votes(const Shard& shard, Outbox<std::byte>& messages, Summary summary,
-                                         SymbolVotes& votes) {
+std::vector<Summary> exchange_with_votes(const Shard& shard, Outbox<std::byte>& messages,
+                                         const Summary& summary, SymbolVotes& votes) {
   const Bytes encoded = std::exchange(votes, SymbolVotes(shard.shape.symbol_count)).encode_votes();
-  summary.back() = encoded.size();
-  for (Bytes& message : messages) {
-    message.reserve(message.size() + encoded.size());
-    message.append(encoded);
-  }
-  Delivery<std::byte> delivery =
-      shard.communicator.exchange_bytes(std::move(messages), 0, {.summary = summary});
+  Delivery<std::byte> delivery = shard.communicator.exchange_bytes(
+      std::move(messages), 0, {.summary = summary, .announcement = encoded});
   messages = std::move(delivery.messages);
-  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-    ByteReader reader(messages[rank]);
-    const std::size_t size =
-        reader.read_bytes(messages[rank].size() - delivery.summaries[rank].back()).size();
-    votes.add_encoded_votes(reader.get_remaining());
-    messages[rank].resize(size);
-  }
+  for (const Bytes& announcement : delivery.announcements) votes.add_encoded_votes(announcement);
   return std::move(delivery.summaries);
 }
 

@@ -38,8 +38,8 @@ SymbolVotes count_votes(const Shard& shard, const SweepGraph& graph, const Sweep
                         std::span<const std::uint32_t> ranking);
 
 /// Collective. A MessageExchange that also replaces `votes` by their sum over all ranks. Returns the
-/// `summary` of every rank, whose last counter it uses.
-std::vector<Summary> exchange_with_votes(const Shard& shard, Outbox<std::byte>& messages, Summary summary,
-                                         SymbolVotes& votes);
+/// `summary` of every rank.
+std::vector<Summary> exchange_with_votes(const Shard& shard, Outbox<std::byte>& messages,
+                                         const Summary& summary, SymbolVotes& votes);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -7,7 +7,7 @@ static_assert(kMaxRankCount <= UINT16_MAX);
 TargetNodes::TargetNodes(const Shard& shard, const PathLimits& limits, TargetRequests requests,
                          std::size_t lane_size, std::uint32_t lane_count)
     : shard_(shard), lane_size_(lane_size), owners_(std::move(requests.owners)) {
-  enum Counter { kNodeCount, kLoad };
+  enum Counter { kNodeCount, kLoad, kRequestLoad, kRequestCount };
   Outbox<TargetRequests::Target> messages = exchange_records(shard.communicator, requests.messages).messages;
   Bitmap is_node(lane_count * lane_size);
   for (const Buffer<TargetRequests::Target>& message : messages) {
@@ -25,8 +25,12 @@ TargetNodes::TargetNodes(const Shard& shard, const PathLimits& limits, TargetReq
 
   Delivery<LocalIndex> delivery = exchange_records(
       shard.communicator, outbox,
-      {.summary = {get_node_count(), requests.is_withheld ? 2 : limits.compute_load(get_node_count())}});
+      {.summary = {get_node_count(), requests.is_withheld ? 2 : limits.compute_load(get_node_count()),
+                   limits.compute_load(get_node_count() + std::max(owners_.size(), received_nodes_.size())),
+                   owners_.size()}});
   load_ = find_max_summary(delivery.summaries, kLoad);
+  request_load_ = find_max_summary(delivery.summaries, kRequestLoad);
+  total_request_count_ = sum_summaries(delivery.summaries, kRequestCount);
   std::vector<StateId> first_nodes{0};
   for (const Summary& summary : delivery.summaries)
     first_nodes.push_back(to_id(first_nodes.back() + summary[kNodeCount]));

@@ -41,6 +41,16 @@ class TargetNodes {
   LocalCount get_node_count() const { return nodes_.get_member_count(); }
   /// The greatest load (PathLimits::compute_load) of the nodes of any rank.
   std::uint64_t get_load() const { return load_; }
+  /// The same for the nodes plus the requests that a rank has sent or received.
+  std::uint64_t get_request_load() const { return request_load_; }
+  /// Of all ranks.
+  std::uint64_t get_total_request_count() const { return total_request_count_; }
+
+  /// The nodes that `requester` has requested of this rank. Requires that deliver_values has not run.
+  std::span<const LocalIndex> get_received_nodes(Rank requester) const {
+    return {received_nodes_.data() + received_offsets_[requester],
+            received_nodes_.data() + received_offsets_[requester + 1]};
+  }
 
   /// Returns the node of each request. Call it once.
   Buffer<StateId> take_requested_nodes() { return std::move(requested_nodes_); }
@@ -76,11 +86,6 @@ class TargetNodes {
   }
 
  private:
-  std::span<const LocalIndex> get_received_nodes(Rank requester) const {
-    return {received_nodes_.data() + received_offsets_[requester],
-            received_nodes_.data() + received_offsets_[requester + 1]};
-  }
-
   template <typename Value>
   Buffer<Value> merge_replies(const Outbox<Value>& replies) const {
     std::vector<std::size_t> offsets(replies.size());
@@ -98,6 +103,8 @@ class TargetNodes {
   std::vector<std::size_t> received_offsets_{0};  ///< By requester, and then the size of `received_nodes_`.
   Buffer<StateId> requested_nodes_;
   std::uint64_t load_ = 0;
+  std::uint64_t request_load_ = 0;
+  std::uint64_t total_request_count_ = 0;
   std::optional<NodeLayout> layout_;
 };
 
