@@ -136,7 +136,7 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
 
   json nodes = json::array();
   const std::vector<std::string> redundancy_problems =
-      list_redundancy_problems(view, statuses, audit, *context.mirror.get_snapshot());
+      list_redundancy_problems(context, view, statuses, audit);
   if (is_connected) add_unregistered_nodes(context.config, view);
   for (auto& [node_id, node] : view.nodes) {
     // Only equal programs connect, whereas a node's record may be missing or out of date.

@@ -2,6 +2,7 @@
 
 #include "node/audit_record.h"
 #include "node/job_survey.h"
+#include "node/wide_copy_scheduler.h"
 
 namespace dfamin {
 
@@ -24,6 +25,7 @@ class DataAuditor {
   StatusPoller& poller_;
   std::stop_source stop_source_;
   const Subscription mirror_subscription_;
+  WideCopyScheduler wide_copy_scheduler_{node_};  ///< Follows the published records.
 
   // Only `task_` uses this group.
   std::map<NodeId, NodeStatus> statuses_;

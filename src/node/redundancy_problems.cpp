@@ -1,6 +1,8 @@
 #include "node/redundancy_problems.h"
 
+#include "job/scheduler/capacity.h"
 #include "node/name_list.h"
+#include "node/wide_copy_scheduler.h"
 
 namespace dfamin {
 namespace {
@@ -33,9 +35,9 @@ std::string describe_degraded_jobs(const AuditRecord& audit, const JobSnapshot& 
 
 }  // namespace
 
-std::vector<std::string> list_redundancy_problems(const ClusterView& view,
+std::vector<std::string> list_redundancy_problems(const NodeContext& context, const ClusterView& view,
                                                   const std::map<NodeId, NodeStatus>& statuses,
-                                                  const AuditRecord& audit, const JobSnapshot& snapshot) {
+                                                  const AuditRecord& audit) {
   std::map<std::string, std::vector<std::string>> nodes_by_obstacle;
   for (const auto& [node_id, node] : view.nodes)
     nodes_by_obstacle[find_node_obstacle(view, statuses, node_id)].push_back(fmt::format("node {}", node_id));
@@ -45,10 +47,16 @@ std::vector<std::string> list_redundancy_problems(const ClusterView& view,
   for (const auto& [obstacle, names] : nodes_by_obstacle) {
     if (causes.size() < kMaxNamedCount) causes.push_back(fmt::format("{}: {}", join_names(names), obstacle));
   }
-  if (!audit.degraded_jobs.empty()) causes.push_back(describe_degraded_jobs(audit, snapshot));
+  if (!audit.degraded_jobs.empty())
+    causes.push_back(describe_degraded_jobs(audit, *context.mirror.get_snapshot()));
   if (causes.empty() && (statuses.empty() || !audit.unreadable_jobs.empty() ||
                          audit.fault_digest != compute_fault_digest(view, statuses)))
     causes.emplace_back("the jobs have not been audited since the last fault");
+  if (causes.empty() && view.coordinator && storage::needs_wide_copies(list_member_ids(view).size())) {
+    if (std::string cause = describe_uncopied_jobs(context, view.coordinator->node_id, audit.fault_digest);
+        !cause.empty())
+      causes.push_back(std::move(cause));
+  }
   for (std::string& cause : causes) cause = fmt::format("Not fully redundant: {}.", cause);
   return causes;
 }

@@ -4,9 +4,10 @@
 
 namespace dfamin {
 
-/// Returns sentences that say why a cluster with a quorum is not `fully_redundant`, and none if it is.
-std::vector<std::string> list_redundancy_problems(const ClusterView& view,
+/// Returns sentences that say why a cluster with a quorum is not `fully_redundant`, and none if it is. May
+/// wait for the coordinator.
+std::vector<std::string> list_redundancy_problems(const NodeContext& context, const ClusterView& view,
                                                   const std::map<NodeId, NodeStatus>& statuses,
-                                                  const AuditRecord& audit, const JobSnapshot& snapshot);
+                                                  const AuditRecord& audit);
 
 }  // namespace dfamin

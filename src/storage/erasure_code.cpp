@@ -54,7 +54,6 @@ void compute_fragments(std::span<const SourceFragment> sources, std::span<const 
   for (const SourceFragment& source : sources) {
     inputs.push_back(reinterpret_cast<unsigned char*>(const_cast<std::byte*>(source.data)));
   }
-  constexpr std::size_t kTableBytesPerCoefficient = 32;
   Matrix tables(kTableBytesPerCoefficient * coefficients.size());
   ec_init_tables(data_count, targets.size(), coefficients.data(), tables.data());
   ec_encode_data(size, data_count, targets.size(), tables.data(), inputs.data(), outputs.data());

@@ -9,6 +9,9 @@
 
 namespace dfamin::storage {
 
+/// Of the tables that ISA-L derives from a matrix.
+inline constexpr std::size_t kTableBytesPerCoefficient = 32;
+
 struct SourceFragment {
   std::uint32_t index = 0;
   const std::byte* data = nullptr;

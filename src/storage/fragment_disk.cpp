@@ -74,12 +74,18 @@ bool FragmentDisk::lacks_fragment(const FragmentId& fragment) {
          !is_garbage(fragment) && !is_discarded(fragment);
 }
 
-std::vector<FragmentId> FragmentDisk::list_fragments() {
+std::vector<FragmentId> FragmentDisk::list_fragments(bool is_wide) {
   std::vector<FragmentId> fragments;
   for (const auto& [key, group] : copy_groups()) {
-    if (is_live(key)) std::ranges::copy(group->list_fragments(), std::back_inserter(fragments));
+    if (key.is_wide == is_wide && is_live(key))
+      std::ranges::copy(group->list_fragments(), std::back_inserter(fragments));
   }
   return fragments;
+}
+
+std::vector<FragmentId> FragmentDisk::list_wide_fragments(const FragmentId& segment) {
+  const std::shared_ptr<PackGroup> group = find_group(segment.make_wide_id(1, 0).get_group());
+  return group ? group->list_segment_fragments(segment.segment) : std::vector<FragmentId>();
 }
 
 std::set<std::uint64_t> FragmentDisk::list_jobs() const {
@@ -174,6 +180,11 @@ void FragmentDisk::discard_segments(std::span<const FragmentId> segments) {
 bool FragmentDisk::keeps_job_reserve(std::uint64_t size) const {
   const std::uint64_t reserve_bytes = job_reserve_bytes_;
   return reserve_bytes == 0 || get_free_bytes() >= reserve_bytes + size;
+}
+
+std::uint64_t FragmentDisk::get_spare_bytes() const {
+  const std::uint64_t reserve_bytes = job_reserve_bytes_;
+  return std::max(get_free_bytes(), reserve_bytes) - reserve_bytes;
 }
 
 bool FragmentDisk::keeps_free_share(std::uint64_t size, double share) const {

@@ -10,8 +10,8 @@ namespace dfamin::storage {
 /// The fragments on one node: a directory with the packs of each segment group. A fault of a pack costs only
 /// its fragments. Methods that read throw only for a lack of descriptors or memory. Thread-safe.
 ///
-/// All fragments of a segment with `data_count` 1 have the same payload, so any stored one stands for the
-/// others in read_range, probe_fragment and lacks_fragment.
+/// All fragments in the stripe of a segment with `data_count` 1 have the same payload, so any stored one
+/// stands for the others in read_range, probe_fragment and lacks_fragment.
 class FragmentDisk {
  public:
   FragmentDisk(std::filesystem::path directory, std::uint64_t reserved_bytes);
@@ -29,8 +29,10 @@ class FragmentDisk {
   FragmentPresence probe_fragment(const FragmentId& fragment);
   /// Whether `fragment` is absent or in an unreadable pack, although it has not been deleted.
   bool lacks_fragment(const FragmentId& fragment);
-  /// The fragments of one segment are adjacent.
-  std::vector<FragmentId> list_fragments();
+  /// The fragments of one segment are adjacent. Lists either those of stripes or those of wide copies.
+  std::vector<FragmentId> list_fragments(bool is_wide = false);
+  /// Returns one fragment for each code in which this disk has a wide copy of `segment`.
+  std::vector<FragmentId> list_wide_fragments(const FragmentId& segment);
   /// Returns the jobs that have a live group.
   std::set<std::uint64_t> list_jobs() const;
 
@@ -66,6 +68,8 @@ class FragmentDisk {
   void set_job_reserve(std::uint64_t bytes) { job_reserve_bytes_ = bytes; }
   /// Whether `size` further bytes leave the job reserve free.
   bool keeps_job_reserve(std::uint64_t size) const;
+  /// The free bytes beyond the job reserve.
+  std::uint64_t get_spare_bytes() const;
   /// Whether `size` further bytes leave `share` of the disk free.
   bool keeps_free_share(std::uint64_t size, double share) const;
   /// The fragments that were found corrupt, missing or unreadable.

@@ -6,7 +6,7 @@
 #include "base/format_version.h"
 #include "base/hash.h"
 #include "base/serialization.h"
-#include "storage/erasure_code.h"
+#include "storage/wide_code.h"
 
 namespace dfamin::storage {
 namespace {
@@ -40,7 +40,7 @@ Bytes compute_checksums(const FragmentId& fragment, std::uint64_t first_block, B
 void finalize_record(const FragmentId& fragment, Bytes& record) {
   const RecordHeader header{.fragment = fragment, .checksum = hash_identity(fragment)};
   std::memcpy(record.data(), &header, sizeof header);
-  const ByteSpan payload = ByteSpan(record).subspan(get_payload_offset(fragment.segment));
+  const ByteSpan payload = ByteSpan(record).subspan(get_payload_offset(fragment));
   std::ranges::copy(compute_checksums(fragment, 0, payload), record.data() + sizeof header);
 }
 
@@ -53,44 +53,67 @@ void validate_range(std::uint64_t offset, std::uint64_t size, std::uint64_t tota
   }
 }
 
-std::uint64_t get_payload_offset(const SegmentRef& segment) {
-  return kRecordHeaderSize + kChecksumSize * count_blocks(get_fragment_size(segment));
+std::uint64_t get_fragment_size(const FragmentId& fragment) {
+  const std::uint64_t half_count = 2 * std::uint64_t{fragment.get_wide_data_count()};
+  if (half_count == 0) return get_fragment_size(fragment.segment);
+  return (fragment.segment.size + half_count - 1) / half_count * 2;
 }
 
-std::uint64_t get_record_size(const SegmentRef& segment) {
-  return get_payload_offset(segment) + get_fragment_size(segment);
+std::uint64_t get_payload_offset(const FragmentId& fragment) {
+  return kRecordHeaderSize + kChecksumSize * count_blocks(get_fragment_size(fragment));
+}
+
+std::uint64_t get_record_size(const FragmentId& fragment) {
+  return get_payload_offset(fragment) + get_fragment_size(fragment);
 }
 
 Bytes make_record(const FragmentId& fragment, ByteSpan payload) {
-  Bytes record(get_payload_offset(fragment.segment));
+  Bytes record(get_payload_offset(fragment));
   record.append(payload);
   finalize_record(fragment, record);
   return record;
 }
 
-std::vector<Bytes> encode_segment(std::uint64_t job_id, const SegmentRef& segment, ByteSpan content) {
-  const Locator locator = get_locator(segment);
-  const std::uint64_t fragment_size = get_fragment_size(segment);
-  std::vector<Bytes> records(locator.fragment_count);
-  std::vector<SourceFragment> data;
+std::vector<Bytes> encode_fragments(std::span<const FragmentId> fragments, ByteSpan content) {
+  if (fragments.empty()) return {};
+  const FragmentId& first = fragments.front();
+  const bool is_wide = first.get_wide_data_count() > 0;
+  const std::uint64_t fragment_size = get_fragment_size(first);
+  std::vector<SourceFragment> data(is_wide ? first.get_wide_data_count()
+                                           : get_locator(first.segment).data_count);
+  std::vector<Bytes> padded_fragments;
+  for (std::uint32_t index = 0; index < data.size(); ++index) {
+    ByteSpan bytes = content.first(std::min(content.size(), fragment_size));
+    content = content.subspan(bytes.size());
+    if (bytes.size() < fragment_size) {
+      Bytes& padded = padded_fragments.emplace_back(fragment_size, std::byte{0});
+      std::ranges::copy(bytes, padded.data());
+      bytes = padded;
+    }
+    data[index] = {index, bytes.data()};
+  }
+  std::vector<Bytes> records;
   std::vector<TargetFragment> parity;
-  for (std::uint32_t index = 0; index < records.size(); ++index) {
-    records[index].resize(get_record_size(segment));
-    std::byte* payload = records[index].data() + get_payload_offset(segment);
-    if (index < locator.data_count) {
-      const std::size_t size = std::min(content.size(), fragment_size);
-      std::fill(std::copy_n(content.data(), size, payload), payload + fragment_size, std::byte{0});
-      content = content.subspan(size);
-      data.push_back({index, payload});
+  for (const FragmentId& fragment : fragments) {
+    const TargetFragment target{
+        static_cast<std::uint16_t>(fragment.index),
+        records.emplace_back(get_record_size(first)).data() + get_payload_offset(first)};
+    if (target.index < data.size()) {
+      std::copy_n(data[target.index].data, fragment_size, target.data);
     } else {
-      parity.push_back({index, payload});
+      parity.push_back(target);
     }
   }
-  compute_fragments(data, parity, fragment_size);
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    finalize_record({job_id, segment, index}, records[index]);
-  }
+  (is_wide ? compute_wide_fragments : compute_fragments)(data, parity, fragment_size);
+  for (std::size_t index = 0; index < records.size(); ++index)
+    finalize_record(fragments[index], records[index]);
   return records;
+}
+
+std::vector<Bytes> encode_segment(std::uint64_t job_id, const SegmentRef& segment, ByteSpan content) {
+  std::vector<FragmentId> fragments(get_locator(segment).fragment_count);
+  for (std::size_t index = 0; index < fragments.size(); ++index) fragments[index] = {job_id, segment, index};
+  return encode_fragments(fragments, content);
 }
 
 std::optional<FragmentId> parse_record_header(ByteSpan bytes) {

@@ -21,10 +21,16 @@ inline constexpr std::uint64_t kRecordHeaderSize = 64;
 struct FragmentId {
   std::uint64_t job_id = 0;
   SegmentRef segment;
-  std::uint64_t index = 0;
+  std::uint64_t index = 0;  ///< In a wide copy, the upper half is the number of data fragments of its code.
 
+  /// 0 for a fragment of the segment's stripe.
+  unsigned get_wide_data_count() const { return index >> 32; }
+  /// Returns the fragment of `node` in the wide copy of the same segment that has `data_count`.
+  FragmentId make_wide_id(unsigned data_count, NodeId node) const {
+    return {job_id, segment, std::uint64_t{data_count} << 32 | node};
+  }
   SegmentGroup get_group() const {
-    return {job_id, get_locator(segment).retention, get_save_number(segment)};
+    return {job_id, get_locator(segment).retention, get_save_number(segment), get_wide_data_count() > 0};
   }
   bool operator==(const FragmentId&) const = default;
   bool operator<(const FragmentId& other) const {
@@ -43,11 +49,22 @@ struct FragmentRange {
 void validate_range(std::uint64_t offset, std::uint64_t size, std::uint64_t total_size);
 
 constexpr std::uint64_t count_blocks(std::uint64_t size) { return (size + kBlockSize - 1) / kBlockSize; }
-std::uint64_t get_payload_offset(const SegmentRef& segment);
-std::uint64_t get_record_size(const SegmentRef& segment);
+std::uint64_t get_fragment_size(const FragmentId& fragment);
+std::uint64_t get_payload_offset(const FragmentId& fragment);
+std::uint64_t get_record_size(const FragmentId& fragment);
+// Of each fragment in the stripe of `segment`.
+inline std::uint64_t get_payload_offset(const SegmentRef& segment) {
+  return get_payload_offset(FragmentId{.segment = segment});
+}
+inline std::uint64_t get_record_size(const SegmentRef& segment) {
+  return get_record_size(FragmentId{.segment = segment});
+}
 
-/// Requires that `payload` has the fragment size of the segment.
+/// Requires that `payload` has the size of the fragment.
 Bytes make_record(const FragmentId& fragment, ByteSpan payload);
+
+/// Returns the records of `fragments`, which are of one segment with `content` and have one code.
+std::vector<Bytes> encode_fragments(std::span<const FragmentId> fragments, ByteSpan content);
 
 /// Returns the records of all fragments that the locator of `segment` counts.
 std::vector<Bytes> encode_segment(std::uint64_t job_id, const SegmentRef& segment, ByteSpan content);

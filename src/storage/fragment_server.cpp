@@ -6,8 +6,10 @@
 #include <boost/asio/post.hpp>
 
 #include "base/serialization.h"
+#include "net/rpc.h"
 #include "storage/inventory.h"
 #include "storage/memory_shares.h"
+#include "storage/wide_probe.h"
 
 namespace dfamin::storage {
 namespace {
@@ -17,6 +19,24 @@ constexpr std::uint64_t kMaxBatchBytes = 8 << 20;
 
 Bytes encode_refusal(WriteRefusal refusal) { return Bytes(1, static_cast<std::byte>(refusal)); }
 
+/// Throws CorruptDataError unless `request` consists of records of one group.
+std::vector<Bytes> split_records(Bytes request) {
+  const std::optional<FragmentId> first = parse_record_header(request);
+  std::vector<Bytes> records;
+  if (first && get_record_size(*first) == request.size()) {
+    records.push_back(std::move(request));
+    return records;
+  }
+  ByteReader reader(request);
+  do {
+    const std::optional<FragmentId> fragment = parse_record_header(reader.get_remaining());
+    if (!first || !fragment || fragment->get_group() != first->get_group())
+      throw CorruptDataError(fmt::format("fragment record of {} bytes is malformed", request.size()));
+    records.emplace_back(reader.read_bytes(get_record_size(*fragment)));
+  } while (!reader.get_remaining().empty());
+  return records;
+}
+
 }  // namespace
 
 FragmentServer::FragmentServer(const StorageOptions& options, Transport& transport, FragmentDisk& disk,
@@ -24,7 +44,11 @@ FragmentServer::FragmentServer(const StorageOptions& options, Transport& transpo
                                FragmentHandover& handover)
     : options_(options), transport_(transport), disk_(disk), disk_probe_(disk_probe) {
   transport_.register_handler(kWriteFragment, [this](NodeId, Bytes request, Responder responder) {
-    enqueue_write(std::move(request), std::move(responder));
+    enqueue_write(split_records(std::move(request)), std::move(responder));
+    last_write_time_ = Clock::now();
+  });
+  transport_.register_handler(kWriteInBackground, [this](NodeId, Bytes request, Responder responder) {
+    enqueue_write(split_records(std::move(request)), std::move(responder));
   });
   transport_.register_handler(kRetainSegments,
                               [this](NodeId, const Bytes& request, const Responder& responder) {
@@ -32,31 +56,41 @@ FragmentServer::FragmentServer(const StorageOptions& options, Transport& transpo
                                 post_deletion([this] { disk_.delete_garbage(); });
                                 responder.send_reply({});
                               });
-  serve_method(kReadFragments, read_pool_,
+  serve_method(transport_, kReadFragments, read_pool_,
                [this](NodeId, ByteSpan request) { return read_fragments(request); });
-  serve_method(kProbeFragments, read_pool_,
+  serve_method(transport_, kProbeFragments, read_pool_,
                [this](NodeId, ByteSpan request) { return probe_fragments(request); });
-  serve_method(kCompareInventory, maintenance_pool_, [this, &tracker](NodeId source, ByteSpan request) {
-    const Inventory inventory(*tracker.get_view()->placement, disk_.list_fragments());
-    return inventory.answer_request(source, request);
-  });
-  serve_method(kProbeSpace, read_pool_, [this](NodeId, ByteSpan) {
+  serve_method(transport_, kCompareInventory, maintenance_pool_,
+               [this, &tracker](NodeId source, ByteSpan request) {
+                 const Inventory inventory(*tracker.get_view()->placement, disk_.list_fragments());
+                 return inventory.answer_request(source, request);
+               });
+  serve_method(transport_, kProbeSpace, read_pool_, [this](NodeId, ByteSpan) {
     const bool has_space =
         disk_.keeps_job_reserve(0) && disk_.keeps_free_share(0, options_.min_free_disk_share);
     return has_space ? Bytes(1, std::byte{1}) : Bytes();
   });
-  serve_method(kConfirmFragments, maintenance_pool_, [this, &handover](NodeId, ByteSpan request) {
+  serve_method(transport_, kConfirmFragments, maintenance_pool_, [this, &handover](NodeId, ByteSpan request) {
     return disk_probe_.get_error().empty() ? handover.answer_request(request) : Bytes();
   });
-  serve_method(kDiscardSegments, deletion_pool_, [this](NodeId, ByteSpan request) {
+  serve_method(transport_, kDiscardSegments, deletion_pool_, [this](NodeId, ByteSpan request) {
     disk_.discard_segments(Bytes(request).reinterpret_as<FragmentId>());
+    return Bytes();
+  });
+  serve_method(transport_, kProbeWideCopies, read_pool_,
+               [this](NodeId, ByteSpan request) { return probe_wide_copies(request); });
+  serve_method(transport_, kReadWideCopies, read_pool_,
+               [this](NodeId, ByteSpan request) { return read_wide_copies(request); });
+  serve_method(transport_, kPruneWideCopies, deletion_pool_, [this](NodeId, ByteSpan request) {
+    prune_wide_copies(request);
     return Bytes();
   });
 }
 
 FragmentServer::~FragmentServer() {
   for (const MethodId method : {kWriteFragment, kReadFragments, kProbeFragments, kCompareInventory,
-                                kRetainSegments, kProbeSpace, kConfirmFragments, kDiscardSegments}) {
+                                kRetainSegments, kProbeSpace, kConfirmFragments, kDiscardSegments,
+                                kWriteInBackground, kProbeWideCopies, kReadWideCopies, kPruneWideCopies}) {
     transport_.unregister_handler(method);
   }
 }
@@ -85,10 +119,10 @@ void FragmentServer::post_deletion(std::function<void()> deletion) {
   });
 }
 
-void FragmentServer::serve_method(MethodId method, boost::asio::thread_pool& pool,
-                                  std::function<Bytes(NodeId, ByteSpan)> compute_reply) {
-  transport_.register_handler(method, [&pool, compute_reply = std::move(compute_reply)](
-                                          NodeId source, Bytes request, Responder responder) {
+void serve_method(Transport& transport, MethodId method, boost::asio::thread_pool& pool,
+                  std::function<Bytes(NodeId, ByteSpan)> compute_reply) {
+  transport.register_handler(method, [&pool, compute_reply = std::move(compute_reply)](
+                                         NodeId source, Bytes request, Responder responder) {
     boost::asio::post(
         pool, [compute_reply, source, request = std::move(request), responder = std::move(responder)] {
           try {
@@ -116,27 +150,61 @@ Bytes FragmentServer::read_fragments(ByteSpan request) {
   return reply;
 }
 
-Bytes FragmentServer::probe_fragments(ByteSpan request) {
+FragmentPresence FragmentServer::probe_fragment(const FragmentId& fragment) {
+  FragmentPresence answer = disk_.probe_fragment(fragment);
   // A failed disk can still answer a stat from the kernel's cache.
-  const Presence best_presence = disk_probe_.get_error().empty() ? Presence::kStored : Presence::kUnverified;
+  if (answer.presence == Presence::kStored && !disk_probe_.get_error().empty())
+    answer.presence = Presence::kUnverified;
+  answer.has_restarted = has_restarted_since(fragment.job_id);
+  return answer;
+}
+
+Bytes FragmentServer::probe_fragments(ByteSpan request) {
   ByteWriter reply;
-  for (const FragmentId& fragment : Bytes(request).reinterpret_as<FragmentId>()) {
-    FragmentPresence answer = disk_.probe_fragment(fragment);
-    answer.presence = std::min(answer.presence, best_presence);
-    answer.has_restarted = has_restarted_since(fragment.job_id);
-    reply.write_value(answer);
+  for (const FragmentId& fragment : Bytes(request).reinterpret_as<FragmentId>())
+    reply.write_value(probe_fragment(fragment));
+  return reply.take_bytes();
+}
+
+Bytes FragmentServer::probe_wide_copies(ByteSpan request) {
+  const Buffer<FragmentId> segments = Bytes(request).reinterpret_as<FragmentId>();
+  WideProbeReply reply{.spare_bytes = disk_probe_.get_error().empty() ? disk_.get_spare_bytes() : 0};
+  for (std::uint32_t index = 0; index < segments.size(); ++index) {
+    std::vector<FragmentId> fragments = disk_.list_wide_fragments(segments[index]);
+    // The answer for any code tells whether the fragment may be in a pack that cannot be read.
+    if (fragments.empty()) fragments.push_back(segments[index].make_wide_id(1, transport_.get_node_id()));
+    for (const FragmentId& fragment : fragments)
+      reply.entries.push_back({index, fragment.get_wide_data_count(), probe_fragment(fragment)});
+  }
+  return encode_message(reply);
+}
+
+Bytes FragmentServer::read_wide_copies(ByteSpan request) {
+  ByteWriter reply;
+  for (const FragmentId& segment : Bytes(request).reinterpret_as<FragmentId>()) {
+    for (const FragmentId& fragment : disk_.list_wide_fragments(segment)) {
+      Bytes payload;
+      if (!disk_.read_range({fragment, 0, get_fragment_size(fragment)}, payload)) continue;
+      reply.write_value(fragment);
+      reply.write_bytes(payload);
+    }
   }
   return reply.take_bytes();
 }
 
-void FragmentServer::enqueue_write(Bytes record, Responder responder) {
-  const std::optional<FragmentId> fragment = parse_record_header(record);
-  if (!fragment || record.size() != get_record_size(fragment->segment)) {
-    throw CorruptDataError(fmt::format("fragment record of {} bytes is malformed", record.size()));
+void FragmentServer::prune_wide_copies(ByteSpan request) {
+  std::vector<FragmentId> obsolete_fragments;
+  for (const FragmentId& kept : Bytes(request).reinterpret_as<FragmentId>()) {
+    if (probe_fragment(kept).presence != Presence::kStored)
+      throw UnavailableError("the wide fragment that replaces the others is missing");
+    std::ranges::remove_copy(disk_.list_wide_fragments(kept), std::back_inserter(obsolete_fragments), kept);
   }
-  if (!disk_.is_live(fragment->get_group()))
-    return responder.send_reply(encode_refusal(WriteRefusal::kGroupDeleted));
-  last_write_time_ = Clock::now();
+  disk_.delete_fragments(obsolete_fragments);
+}
+
+void FragmentServer::enqueue_write(std::vector<Bytes> records, Responder responder) {
+  const SegmentGroup group = parse_record_header(records.front()).value().get_group();
+  if (!disk_.is_live(group)) return responder.send_reply(encode_refusal(WriteRefusal::kGroupDeleted));
   const std::scoped_lock lock(mutex_);
   if (queued_bytes_ == 0) progress_time_ = Clock::now();
   if (queued_bytes_ >= MemoryShares(options_.memory_limit_bytes).disk_queue_bytes) {
@@ -144,8 +212,8 @@ void FragmentServer::enqueue_write(Bytes record, Responder responder) {
       return responder.send_reply(encode_refusal(WriteRefusal::kQueueFull));
     throw UnavailableError(fmt::format("disk is overloaded: {} bytes are queued", queued_bytes_));
   }
-  queued_bytes_ += record.size();
-  queued_writes_.push_back({fragment->get_group(), std::move(record), std::move(responder)});
+  for (const Bytes& record : records) queued_bytes_ += record.size();
+  queued_writes_.push_back({group, std::move(records), std::move(responder)});
   boost::asio::post(write_pool_, [this] { commit_batch(); });
 }
 
@@ -161,8 +229,10 @@ void FragmentServer::commit_batch() {
       ++write;
       continue;
     }
-    batch_bytes += write->record.size();
-    records.push_back(std::move(write->record));
+    for (Bytes& record : write->records) {
+      batch_bytes += record.size();
+      records.push_back(std::move(record));
+    }
     responders.push_back(std::move(write->responder));
     write = queued_writes_.erase(write);
   }

@@ -11,6 +11,10 @@
 
 namespace dfamin::storage {
 
+/// Answers the calls of `method` on `pool`. An exception of `compute_reply` is sent as an error.
+void serve_method(Transport& transport, MethodId method, boost::asio::thread_pool& pool,
+                  std::function<Bytes(NodeId, ByteSpan)> compute_reply);
+
 /// Serves a node's disk to the cluster, on its own threads.
 class FragmentServer {
  public:
@@ -30,17 +34,20 @@ class FragmentServer {
  private:
   struct QueuedWrite {
     SegmentGroup group;
-    Bytes record;
+    std::vector<Bytes> records;
     Responder responder;
   };
 
-  void serve_method(MethodId method, boost::asio::thread_pool& pool,
-                    std::function<Bytes(NodeId, ByteSpan)> compute_reply);
   void post_deletion(std::function<void()> deletion);
   Bytes read_fragments(ByteSpan request);
   Bytes probe_fragments(ByteSpan request);
+  Bytes probe_wide_copies(ByteSpan request);
+  Bytes read_wide_copies(ByteSpan request);
+  void prune_wide_copies(ByteSpan request);
+  FragmentPresence probe_fragment(const FragmentId& fragment);
   bool has_restarted_since(std::uint64_t job_id);
-  void enqueue_write(Bytes record, Responder responder);
+  /// `records` are well-formed and of one group.
+  void enqueue_write(std::vector<Bytes> records, Responder responder);
   /// Group commit: stores the oldest queued write together with others of its group.
   void commit_batch();
 

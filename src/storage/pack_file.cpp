@@ -56,10 +56,9 @@ class PackScanner {
       content_.newer_version = std::max(content_.newer_version, parse_newer_version(header));
       const std::optional<FragmentId> fragment = parse_record_header(header);
       const std::uint64_t offset = begin + index;
-      if (fragment && fragment->get_group() == group_ &&
-          get_record_size(fragment->segment) <= size_ - offset) {
+      if (fragment && fragment->get_group() == group_ && get_record_size(*fragment) <= size_ - offset) {
         content_.record_offsets.emplace_back(*fragment, offset);
-        return offset + get_record_size(fragment->segment);
+        return offset + get_record_size(*fragment);
       }
     }
     return end;
@@ -147,14 +146,13 @@ bool read_from_pack(const fs::path& path, std::uint64_t record_offset, const Fra
   if (range.offset == 0 && !(read_fully(0, header) && parse_record_header(header) == range.fragment))
     return false;
 
-  const SegmentRef& segment = range.fragment.segment;
   const std::uint64_t first_block = range.offset / kBlockSize;
   const std::uint64_t end_block = count_blocks(range.offset + range.size);
   const std::uint64_t block_offset = first_block * kBlockSize;
   Bytes checksums((end_block - first_block) * kChecksumSize);
-  Bytes blocks(std::min(end_block * kBlockSize, get_fragment_size(segment)) - block_offset);
+  Bytes blocks(std::min(end_block * kBlockSize, get_fragment_size(range.fragment)) - block_offset);
   const bool is_intact = read_fully(kRecordHeaderSize + first_block * kChecksumSize, checksums) &&
-                         read_fully(get_payload_offset(segment) + block_offset, blocks) &&
+                         read_fully(get_payload_offset(range.fragment) + block_offset, blocks) &&
                          verify_blocks(range.fragment, first_block, blocks, checksums);
   if (is_intact) output.append(ByteSpan(blocks).subspan(range.offset - block_offset, range.size));
   return is_intact;

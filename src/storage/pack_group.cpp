@@ -15,10 +15,12 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kMaxPackSize = 64 << 20;
 /// An unreadable pack is retried after as long as it has been unreadable, up to this interval.
 constexpr Clock::duration kMaxRetryInterval = std::chrono::minutes(10);
+constexpr const char* kWideSuffix = "-wide.pack";
 
 std::string make_pack_name(const SegmentGroup& key, std::uint32_t number) {
-  return fmt::format("{}-{}-{}{}.pack", key.job_id, static_cast<int>(key.retention), number,
-                     key.save_number == 0 ? "" : fmt::format("-{}", key.save_number));
+  return fmt::format("{}-{}-{}{}{}", key.job_id, static_cast<int>(key.retention), number,
+                     key.save_number == 0 ? "" : fmt::format("-{}", key.save_number),
+                     key.is_wide ? kWideSuffix : ".pack");
 }
 
 FragmentPresence make_unreadable_presence(Clock::time_point failure_time) {
@@ -37,7 +39,7 @@ std::optional<std::pair<SegmentGroup, std::uint32_t>> PackGroup::parse_pack_name
   if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu8 "-%" SCNu32 "-%" SCNu32, &job_id, &retention, &number,
                   &save_number) < 3)
     return std::nullopt;
-  const SegmentGroup key{job_id, Retention{retention}, save_number};
+  const SegmentGroup key{job_id, Retention{retention}, save_number, name.ends_with(kWideSuffix)};
   return name == make_pack_name(key, number) ? std::make_optional(std::pair(key, number)) : std::nullopt;
 }
 
@@ -96,7 +98,7 @@ bool PackGroup::delete_fragments(std::span<const FragmentId> fragments) {
 bool PackGroup::verify_fragment(const FragmentId& fragment) {
   if (const auto lock = lock_index(); find_readable_copy(fragment) != fragment) return false;
   Bytes payload;
-  return read_range({fragment, 0, get_fragment_size(fragment.segment)}, payload);
+  return read_range({fragment, 0, get_fragment_size(fragment)}, payload);
 }
 
 void PackGroup::append_records(std::span<const ByteSpan> records) {
@@ -136,7 +138,7 @@ bool PackGroup::read_range(FragmentRange range, Bytes& output) {
   const auto entry = index_.find(range.fragment);
   if (entry == index_.end()) return false;
   const Location location = entry->second;
-  const std::uint64_t fragment_size = get_fragment_size(range.fragment.segment);
+  const std::uint64_t fragment_size = get_fragment_size(range.fragment);
   const bool completes_verification =
       range.size == fragment_size && unverified_fragments_.contains(range.fragment);
   lock.unlock();
@@ -193,6 +195,15 @@ std::vector<FragmentId> PackGroup::list_fragments() {
   return fragments;
 }
 
+std::vector<FragmentId> PackGroup::list_segment_fragments(const SegmentRef& segment) {
+  const auto lock = lock_index();
+  std::vector<FragmentId> fragments;
+  for (auto entry = index_.lower_bound({key_.job_id, segment});
+       entry != index_.end() && entry->first.segment == segment; ++entry)
+    fragments.push_back(entry->first);
+  return fragments;
+}
+
 std::optional<FragmentId> PackGroup::find_unverified_fragment() {
   const auto lock = lock_index();
   return unverified_fragments_.empty() ? std::nullopt : std::make_optional(*unverified_fragments_.begin());
@@ -221,7 +232,7 @@ std::optional<FragmentId> PackGroup::find_readable_copy(const FragmentId& fragme
     return !packs_.at(entry->second.pack_number).failure_time;
   };
   if (const auto entry = index_.find(fragment); entry != index_.end() && is_readable(entry)) return fragment;
-  if (get_locator(fragment.segment).data_count != 1) return std::nullopt;
+  if (key_.is_wide || get_locator(fragment.segment).data_count != 1) return std::nullopt;
   for (auto entry = index_.lower_bound({fragment.job_id, fragment.segment});
        entry != index_.end() && entry->first.segment == fragment.segment; ++entry) {
     if (is_readable(entry)) return entry->first;
@@ -338,7 +349,7 @@ void PackGroup::free_unindexed_bytes(std::uint32_t number) try {
   std::uint64_t record_bytes = 0;
   for (const auto& [fragment, location] : index_) {
     if (location.pack_number == number)
-      record_bytes += record_sizes[location.offset] = get_record_size(fragment.segment);
+      record_bytes += record_sizes[location.offset] = get_record_size(fragment);
   }
   if (record_sizes.empty()) {
     fs::remove(get_pack_path(number));

@@ -57,6 +57,8 @@ class PackGroup {
   /// Reads `fragment` as a whole, and returns whether a readable pack has it intact under its own index.
   bool verify_fragment(const FragmentId& fragment);
 
+  std::vector<FragmentId> list_segment_fragments(const SegmentRef& segment);
+
   // See FragmentDisk.
   void append_records(std::span<const ByteSpan> records);
   bool read_range(FragmentRange range, Bytes& output);

@@ -39,5 +39,18 @@ inline constexpr MethodId kConfirmFragments = 107;
 /// Request: consecutive FragmentId values, whose segments are of failed writes. The reply is empty, and
 /// follows the deletion.
 inline constexpr MethodId kDiscardSegments = 108;
+/// Like kWriteFragment, for consecutive records of one group that no job waits for. The receiver
+/// does not count as busy because of them.
+inline constexpr MethodId kWriteInBackground = 109;
+
+// The requests of the next three are consecutive FragmentId values.
+/// They name segments. Reply: a WideProbeReply.
+inline constexpr MethodId kProbeWideCopies = 110;
+/// They name segments. Reply: for each wide fragment of those that the receiver has, its ID and its payload.
+inline constexpr MethodId kReadWideCopies = 111;
+/// They name wide fragments of the receiver, which deletes those of other codes. Fails if it lacks one.
+inline constexpr MethodId kPruneWideCopies = 112;
+/// WideCopyRequest to WideCopyReply.
+inline constexpr MethodId kWriteWideCopies = 113;
 
 }  // namespace dfamin::storage

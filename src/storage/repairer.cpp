@@ -89,12 +89,18 @@ std::string Repairer::find_obstacle(const PlacementView& view, bool is_repaired,
   if (!is_repaired) return "fragments are being compared and rebuilt";
   if (outcome_.has_endangered_segment) return "a segment has too few fragments for a tolerated loss";
   if (!has_scrubbed) return "stored fragments are being verified";
+  if (!wide_copy_obstacle_.empty()) return wide_copy_obstacle_;
   return node_.writer.has_undelivered_fragments() ? "fragments of recent writes are in flight" : "";
 }
 
 void Repairer::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {
   const std::scoped_lock lock(mutex_);
   unreadable_jobs_ = std::move(job_ids);
+}
+
+void Repairer::set_wide_copy_obstacle(std::string obstacle) {
+  const std::scoped_lock lock(mutex_);
+  wide_copy_obstacle_ = std::move(obstacle);
 }
 
 bool Repairer::is_job_unreadable(std::uint64_t job_id) const {
@@ -114,21 +120,6 @@ void Repairer::publish_outcome(PassOutcome outcome) {
 void Repairer::set_tick_error(std::string error) {
   const std::scoped_lock lock(mutex_);
   tick_error_ = std::move(error);
-}
-
-bool Repairer::is_busy() const {
-  const Clock::time_point last_use =
-      std::max(node_.server.get_last_write_time(), node_.last_read_time.load());
-  return Clock::now() - last_use < get_tick_interval();
-}
-
-void Repairer::throttle_transfer(std::uint64_t size, bool is_urgent) {
-  sleep_until(next_transfer_time_, session_.abort_source.get_token());
-  session_.throw_if_aborted();
-  const StorageOptions& options = node_.options;
-  const std::uint64_t rate =
-      is_busy() && !is_urgent ? options.busy_repair_bytes_per_second : options.idle_repair_bytes_per_second;
-  next_transfer_time_ = Clock::now() + std::chrono::microseconds(size * std::micro::den / rate);
 }
 
 std::map<NodeId, Bytes> Repairer::call_peers(const std::set<NodeId>& peers, MethodId method,
@@ -160,7 +151,7 @@ void Repairer::run_tick() {
     start_scrub_if_due();
     std::exception_ptr repair_error;
     try {
-      if (!is_busy() || Clock::now() >= next_notification_time_) notify_lagging_nodes(*view);
+      if (!node_.is_busy() || Clock::now() >= next_notification_time_) notify_lagging_nodes(*view);
       if (Clock::now() >= next_pass_time_ || outcome_.completed_triggers != get_triggers(*view) ||
           !outcome_.silent_peers.empty())
         run_pass(*view);
@@ -363,7 +354,7 @@ Repairer::PassOutcome Repairer::find_missing_fragments(const PlacementView& view
 
 bool Repairer::rebuild_fragment(const FragmentId& fragment, bool is_urgent) {
   // The calls and the fsync of a small segment cost more than its bytes.
-  throttle_transfer(std::max(fragment.segment.size, kMaxSmallSegmentSize), is_urgent);
+  throttle_.wait_for_transfer(session_, std::max(fragment.segment.size, kMaxSmallSegmentSize), is_urgent);
   Bytes record;
   try {
     record = make_record(fragment, node_.reader.recover_fragment(session_, fragment).bytes);
@@ -382,7 +373,8 @@ bool Repairer::rebuild_fragment(const FragmentId& fragment, bool is_urgent) {
 void Repairer::start_scrub_if_due() {
   if (unscrubbed_fragments_.empty() && Clock::now() >= next_scrub_time_) {
     node_.disk.evict_packs();
-    unscrubbed_fragments_ = node_.disk.list_fragments();
+    for (const bool is_wide : {true, false})
+      std::ranges::copy(node_.disk.list_fragments(is_wide), std::back_inserter(unscrubbed_fragments_));
     next_scrub_time_ = Clock::now() + node_.options.scrub_interval;
   }
 }
@@ -392,9 +384,9 @@ void Repairer::scrub_until(Clock::time_point deadline) {
     const std::optional<FragmentId> unverified = node_.disk.find_unverified_fragment();
     if (!unverified && unscrubbed_fragments_.empty()) return;
     const FragmentId fragment = unverified ? *unverified : unscrubbed_fragments_.back();
-    const std::uint64_t size = get_fragment_size(fragment.segment);
+    const std::uint64_t size = get_fragment_size(fragment);
     Bytes payload;
-    if (node_.disk.read_range({fragment, 0, size}, payload)) throttle_transfer(size);
+    if (node_.disk.read_range({fragment, 0, size}, payload)) throttle_.wait_for_transfer(session_, size);
     if (!unverified) unscrubbed_fragments_.pop_back();
   }
 }

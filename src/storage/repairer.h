@@ -20,6 +20,7 @@ class Repairer {
   void report_status(StorageStatus& status) const;
   // These are thread-safe too.
   void set_unreadable_jobs(std::set<std::uint64_t> job_ids);
+  void set_wide_copy_obstacle(std::string obstacle);
   bool is_job_unreadable(std::uint64_t job_id) const;
 
  private:
@@ -49,10 +50,8 @@ class Repairer {
   void publish_outcome(PassOutcome outcome);
   void set_tick_error(std::string error);
   std::chrono::milliseconds get_tick_interval() const { return node_.options.repair_interval / 10; }
-  bool is_busy() const;
-  // These throw AbortedError once the destructor has started.
-  void throttle_transfer(std::uint64_t size, bool is_urgent = false);
-  /// Returns the replies by peer; a call that fails has none.
+  /// Returns the replies by peer; a call that fails has none. Throws AbortedError once the destructor has
+  /// started.
   std::map<NodeId, Bytes> call_peers(const std::set<NodeId>& peers, MethodId method,
                                      const std::function<Bytes(NodeId)>& make_request);
 
@@ -90,11 +89,12 @@ class Repairer {
   std::string tick_error_;  ///< The exception of the last tick, if any.
   std::map<std::uint64_t, std::uint64_t> unrecoverable_counts_;  ///< By job. Includes interrupted writes.
   std::set<std::uint64_t> unreadable_jobs_;
+  std::string wide_copy_obstacle_;
 
   // Used only by `task_`.
   Clock::time_point next_notification_time_{};
   Clock::time_point next_pass_time_{};
-  Clock::time_point next_transfer_time_{};
+  TransferThrottle throttle_{node_};
   Clock::time_point next_scrub_time_ = Clock::now() + node_.options.scrub_interval;
   Triggers started_triggers_;  ///< Of the last pass.
   /// Peers of any placement version that may know segments of which this node has no fragment.

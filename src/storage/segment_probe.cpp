@@ -8,6 +8,7 @@
 #include "base/serialization.h"
 #include "base/trailing_bytes.h"
 #include "storage/loss_model.h"
+#include "storage/wide_probe.h"
 
 namespace dfamin::storage {
 namespace {
@@ -52,16 +53,39 @@ class SegmentProbe {
   SegmentProbe(StorageNode& node, Session& session, std::uint64_t job_id, ProbeScope scope)
       : node_(node), session_(session), job_id_(job_id), scope_(scope) {}
 
-  void probe_batch(std::span<const SegmentRef> segments, SegmentSurvey& survey) {
-    std::vector<SegmentState> states;
-    for (const SegmentRef& segment : segments) states.push_back(locate_replicas(segment));
-    for (const bool ask_all_holders : {false, true}) ask_holders(states, ask_all_holders);
+  /// Passes the states of each batch of `segments` to `consume`.
+  void probe_stripes(std::span<const SegmentRef> segments, const auto& consume) {
+    for (std::size_t begin = 0; begin < segments.size(); begin += kMaxBatchSize) {
+      session_.throw_if_aborted();
+      std::vector<SegmentState> states;
+      for (const SegmentRef& segment :
+           segments.subspan(begin, std::min(kMaxBatchSize, segments.size() - begin)))
+        states.push_back(locate_replicas(segment));
+      for (const bool ask_all_holders : {false, true}) ask_holders(states, ask_all_holders);
+      consume(states);
+    }
+  }
+
+  void assess_batch(const std::vector<SegmentState>& states, SegmentSurvey& survey) {
+    std::vector<FragmentId> copied_segments;
+    std::vector<const SegmentState*> copied_states;
     for (const SegmentState& state : states) {
-      if (!state.is_enough(&Replica::is_present)) {
+      if (state.is_enough(&Replica::is_present)) {
+        if (scope_ == ProbeScope::kRedundancy) assess_readable_segment(state, survey);
+      } else if (may_have_wide_copy(state.segment) && may_have_wide_copies(*view_->placement)) {
+        copied_segments.push_back({job_id_, state.segment});
+        copied_states.push_back(&state);
+      } else {
         assess_unreadable_segment(state, survey);
-      } else if (scope_ == ProbeScope::kRedundancy) {
-        assess_readable_segment(state, survey);
       }
+    }
+    for (std::size_t begin = 0; begin < copied_segments.size(); begin += kMaxWideBatchCount) {
+      const std::size_t count = std::min(kMaxWideBatchCount, copied_segments.size() - begin);
+      const WideProbe probe = probe_wide_copies(
+          node_.transport, session_, {view_->healthy_nodes.begin(), view_->healthy_nodes.end()},
+          std::span(copied_segments).subspan(begin, count), kCallTimeout, /*stops_when_readable=*/true);
+      for (std::size_t index = 0; index < count; ++index)
+        assess_wide_copy(*copied_states[begin + index], probe.copies[index], probe.spare_bytes, survey);
     }
   }
 
@@ -142,6 +166,40 @@ class SegmentProbe {
       spdlog::debug("probe of fragments failed: {}", error.what());
     }
     return true;
+  }
+
+  /// Adds the better of the verdicts on the stripe and on the `copy` of a segment whose stripe is unreadable.
+  void assess_wide_copy(const SegmentState& state, const WideCopyState& copy,
+                        const std::map<NodeId, std::uint64_t>& replies, SegmentSurvey& survey) const {
+    SegmentSurvey stripe;
+    assess_unreadable_segment(state, stripe);
+    const std::optional<std::size_t> missing_count = copy.count_missing_fragments();
+    if (missing_count == 0) {
+      stripe = {.depends_on_wide_copy = true, .is_redundant = false, .is_relocated = false};
+      for (const Replica& replica : state.replicas) {
+        if (replica.is_assigned && !replica.is_present()) stripe.awaited_nodes.insert(replica.node);
+      }
+    } else if (missing_count) {
+      std::set<NodeId> absent_nodes(view_->removed_nodes.begin(), view_->removed_nodes.end());
+      absent_nodes.insert(placement_.get_roster().retired_nodes.begin(),
+                          placement_.get_roster().retired_nodes.end());
+      for (const auto& member : placement_.get_roster().list_members()) absent_nodes.insert(member.first);
+      std::erase_if(absent_nodes, [&](NodeId node) {
+        return replies.contains(node) || view_->drained_nodes.contains(node);
+      });
+      const std::size_t possible_count = absent_nodes.size() + copy.unreadable_count;
+      if (std::cmp_greater_equal(
+              std::ranges::count_if(absent_nodes, [&](NodeId node) { return is_healthy(node); }),
+              *missing_count)) {
+        stripe = {.has_undetermined_segment = true, .is_redundant = false, .awaited_nodes = absent_nodes};
+      } else if (stripe.has_lost_segment && possible_count >= *missing_count) {
+        stripe = {.has_unreachable_segment = true, .is_redundant = false, .awaited_nodes = absent_nodes};
+      } else if (stripe.has_lost_segment && possible_count + copy.restarted_nodes.size() >= *missing_count) {
+        stripe.has_segment_lost_elsewhere = false;
+        stripe.restarted_nodes.insert(copy.restarted_nodes.begin(), copy.restarted_nodes.end());
+      }
+    }
+    survey += stripe;
   }
 
   void assess_unreadable_segment(const SegmentState& state, SegmentSurvey& survey) const {
@@ -226,11 +284,20 @@ SegmentSurvey probe_segments(StorageNode& node, Session& session, std::uint64_t 
                              std::span<const SegmentRef> segments, ProbeScope scope) {
   SegmentProbe probe(node, session, job_id, scope);
   SegmentSurvey survey;
-  for (std::size_t begin = 0; begin < segments.size(); begin += kMaxBatchSize) {
-    session.throw_if_aborted();
-    probe.probe_batch(segments.subspan(begin, std::min(kMaxBatchSize, segments.size() - begin)), survey);
-  }
+  probe.probe_stripes(segments, [&](const auto& states) { probe.assess_batch(states, survey); });
   return survey;
+}
+
+std::vector<FragmentId> list_unreadable_on_stripes(StorageNode& node, Session& session, std::uint64_t job_id,
+                                                   std::span<const SegmentRef> segments) {
+  std::vector<FragmentId> unreadable;
+  SegmentProbe(node, session, job_id, ProbeScope::kReadability)
+      .probe_stripes(segments, [&](const auto& states) {
+        for (const SegmentState& state : states) {
+          if (!state.is_enough(&Replica::is_present)) unreadable.push_back({job_id, state.segment});
+        }
+      });
+  return unreadable;
 }
 
 }  // namespace dfamin::storage

@@ -13,4 +13,8 @@ enum class ProbeScope {
 SegmentSurvey probe_segments(StorageNode& node, Session& session, std::uint64_t job_id,
                              std::span<const SegmentRef> segments, ProbeScope scope);
 
+/// Returns those of `segments` that their stripes do not determine, whatever their wide copies have.
+std::vector<FragmentId> list_unreadable_on_stripes(StorageNode& node, Session& session, std::uint64_t job_id,
+                                                   std::span<const SegmentRef> segments);
+
 }  // namespace dfamin::storage

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/periodic_task.h"
 #include "storage/fragment_reader.h"
 #include "storage/fragment_server.h"
 #include "storage/segment_writer.h"
@@ -21,6 +22,12 @@ struct StorageNode {
     return directories;
   }
 
+  /// Whether the node has recently served a job.
+  bool is_busy() const {
+    return Clock::now() - std::max(server.get_last_write_time(), last_read_time.load()) <
+           options.repair_interval / 10;
+  }
+
   const StorageOptions options;
   Transport& transport;
   FragmentDisk disk{options.directory, options.reserved_disk_bytes};
@@ -31,6 +38,25 @@ struct StorageNode {
   FragmentReader reader{options, transport, tracker};
   SegmentWriter writer{options, transport, tracker};
   std::atomic<Clock::time_point> last_read_time{};  ///< Of a job's read, not of repair.
+};
+
+/// Limits the rate of one thread's background reads.
+class TransferThrottle {
+ public:
+  explicit TransferThrottle(const StorageNode& node) : node_(node) {}
+
+  /// Waits until the previous transfer has had its time, and accounts for the next. Throws AbortedError.
+  void wait_for_transfer(const Session& session, std::uint64_t size, bool is_urgent = false) {
+    sleep_until(next_transfer_time_, session.abort_source.get_token());
+    session.throw_if_aborted();
+    const std::uint64_t rate = node_.is_busy() && !is_urgent ? node_.options.busy_repair_bytes_per_second
+                                                             : node_.options.idle_repair_bytes_per_second;
+    next_transfer_time_ = Clock::now() + std::chrono::microseconds(size * std::micro::den / rate);
+  }
+
+ private:
+  const StorageNode& node_;
+  Clock::time_point next_transfer_time_{};
 };
 
 }  // namespace dfamin::storage

@@ -5,6 +5,9 @@
 #include "storage/live_segments.h"
 #include "storage/repairer.h"
 #include "storage/segment_probe.h"
+#include "storage/wide_copy.h"
+#include "storage/wide_copy_reader.h"
+#include "storage/wide_copy_writer.h"
 #include "storage/write_discarder.h"
 
 namespace dfamin {
@@ -15,9 +18,9 @@ constexpr std::uint64_t kFullDiskThreshold = 16 << 20;
 
 class ClusterStore : public JobStore {
  public:
-  ClusterStore(storage::StorageNode& node, const storage::Repairer& repairer, std::uint64_t job_id,
-               std::uint32_t epoch_number)
-      : node_(node), repairer_(repairer), job_id_(job_id) {
+  ClusterStore(storage::StorageNode& node, const storage::Repairer& repairer, storage::WideCopyReader& reader,
+               std::uint64_t job_id, std::uint32_t epoch_number)
+      : node_(node), repairer_(repairer), reader_(reader), job_id_(job_id) {
     session_->epoch_number = epoch_number;
     session_->check_unreadable_segment = std::bind_front(&ClusterStore::require_not_lost, this);
   }
@@ -30,7 +33,7 @@ class ClusterStore : public JobStore {
 
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
     if (!is_surveying_) node_.last_read_time = Clock::now();
-    return node_.reader.read_ranges(*session_, job_id_, ranges);
+    return reader_.read_ranges(*session_, job_id_, ranges);
   }
 
   Readability probe_segments(std::span<const SegmentRef> segments) override {
@@ -63,6 +66,10 @@ class ClusterStore : public JobStore {
     } catch (const UnavailableError&) {
       return;
     }
+    if (survey.depends_on_wide_copy) {
+      throw UnavailableError(fmt::format("segment {:016x} of job {} is readable only from its wide copy",
+                                         locator.segment_id, job_id_));
+    }
     if (!survey.pack_problem.empty()) {
       const std::string message =
           fmt::format("segment {:016x} of job {} is {}", locator.segment_id, job_id_, survey.pack_problem);
@@ -78,6 +85,7 @@ class ClusterStore : public JobStore {
 
   storage::StorageNode& node_;
   const storage::Repairer& repairer_;
+  storage::WideCopyReader& reader_;
   const std::uint64_t job_id_;
   std::atomic<std::uint32_t> save_number_ = 0;
   /// The reads of a survey must not throttle the repair that it observes.
@@ -93,6 +101,7 @@ SegmentSurvey& SegmentSurvey::operator+=(const SegmentSurvey& other) {
   has_unreachable_segment |= other.has_unreachable_segment;
   has_undetermined_segment |= other.has_undetermined_segment;
   has_lasting_pack_problem |= other.has_lasting_pack_problem;
+  depends_on_wide_copy |= other.depends_on_wide_copy;
   is_redundant &= other.is_redundant;
   is_relocated &= other.is_relocated;
   awaited_nodes.insert(other.awaited_nodes.begin(), other.awaited_nodes.end());
@@ -118,6 +127,8 @@ struct StorageService::State : storage::StorageNode {
 
   storage::Repairer repairer{*this};
   storage::WriteDiscarder discarder{*this};
+  storage::WideCopyReader wide_reader{*this};
+  storage::WideCopyWriter wide_writer{*this};
 };
 
 StorageService::StorageService(StorageOptions options, Transport& transport,
@@ -135,7 +146,7 @@ void StorageService::set_former_placements(std::map<std::uint64_t, std::string> 
 }
 
 std::shared_ptr<JobStore> StorageService::open_store(std::uint64_t job_id, std::uint32_t epoch_number) {
-  return std::make_shared<ClusterStore>(*state_, state_->repairer, job_id, epoch_number);
+  return std::make_shared<ClusterStore>(*state_, state_->repairer, state_->wide_reader, job_id, epoch_number);
 }
 
 std::uint64_t StorageService::retain_segments(NamedSegments named, std::span<const Retention> retentions) {
@@ -169,6 +180,14 @@ void StorageService::set_jobs_before_restart(std::set<std::uint64_t> job_ids) {
 
 void StorageService::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {
   state_->repairer.set_unreadable_jobs(std::move(job_ids));
+}
+
+bool StorageService::may_have_wide_copies() const {
+  return storage::may_have_wide_copies(*state_->tracker.get_view()->placement);
+}
+
+void StorageService::set_wide_copy_obstacle(std::string obstacle) {
+  state_->repairer.set_wide_copy_obstacle(std::move(obstacle));
 }
 
 void StorageService::request_repair(NodeId node) {

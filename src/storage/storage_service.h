@@ -50,6 +50,7 @@ struct SegmentGroup {
   std::uint64_t job_id = 0;
   Retention retention = Retention::kInput;
   std::uint32_t save_number = 0;  ///< Positive exactly for Retention::kSave.
+  bool is_wide = false;           ///< The wide copies of the segments have a group of their own.
 
   auto operator<=>(const SegmentGroup&) const = default;  // NOLINT(modernize-use-nullptr): false positive.
 };
@@ -135,6 +136,8 @@ struct SegmentSurvey {
   bool has_unreachable_segment = false;
   /// The readability of a segment depends on a healthy node that has not replied.
   bool has_undetermined_segment = false;
+  /// A segment is readable only from its wide copy, until its stripe is restored.
+  bool depends_on_wide_copy = false;
   /// The verified fragments on running members let every segment survive each tolerated loss.
   bool is_redundant = true;
   /// The fragments that the readable segments had on removed nodes are rebuilt on running members, and those
@@ -213,6 +216,11 @@ class StorageService {
   /// Names the jobs that need a segment which is not readable. Storage cannot find them itself: the remains
   /// of an interrupted write look like a lost segment, and a segment may have no fragment left.
   void set_unreadable_jobs(std::set<std::uint64_t> job_ids);
+
+  /// Whether the cluster has ever had so many nodes that it writes wide copies.
+  bool may_have_wide_copies() const;
+  /// A non-empty `obstacle` becomes StorageStatus::redundancy_obstacle, unless there is another one.
+  void set_wide_copy_obstacle(std::string obstacle);
 
   /// Makes `node` compare its fragments with those of all its peers again. Does not block.
   void request_repair(NodeId node);

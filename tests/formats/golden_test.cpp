@@ -277,6 +277,20 @@ TEST_F(GoldenTest, Fragments) {
     EXPECT_EQ(storage::parse_record_header(golden).value().segment, segment);
 }
 
+// Covers the code over GF(2^16), with indexes in and beyond its subfield.
+TEST_F(GoldenTest, WideFragments) {
+  ByteWriter writer;
+  write_segments(writer, kDataset, IdWidth::k32);
+  const Bytes content = writer.take_bytes();
+  const storage::FragmentId segment{42, {{1, 2, 3}, content.size()}};
+  std::vector<storage::FragmentId> fragments;
+  for (const NodeId node : {0, 4, 5, 255, 256, 999, 40'000})
+    fragments.push_back(segment.make_wide_id(5, node));
+  Bytes pack;
+  for (const Bytes& record : storage::encode_fragments(fragments, content)) pack.append(record);
+  expect_unchanged("wide-fragments", view_as_text(pack)[7] - '0', pack);
+}
+
 // The stripes are derived from the log, and locate the stored fragments.
 TEST_F(GoldenTest, PlacementLog) {
   using Kind = storage::PlacementEvent::Kind;

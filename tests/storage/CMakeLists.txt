@@ -3,13 +3,13 @@ target_include_directories(storage_test_cluster PUBLIC "${PROJECT_SOURCE_DIR}")
 target_link_libraries(storage_test_cluster PUBLIC dfamin_storage)
 
 dfamin_add_test(storage
-  SOURCES adjacent_loss_test.cpp fragment_test.cpp garbage_test.cpp handover_test.cpp large_cluster_test.cpp job_log_test.cpp
+  SOURCES adjacent_loss_test.cpp chosen_minority_test.cpp fragment_test.cpp garbage_test.cpp handover_test.cpp large_cluster_test.cpp job_log_test.cpp
     pack_damage_test.cpp placement_test.cpp read_window_test.cpp read_write_test.cpp
-    redundancy_test.cpp repair_test.cpp slow_link_test.cpp tolerance_test.cpp
+    redundancy_test.cpp repair_test.cpp slow_link_test.cpp tolerance_test.cpp wide_code_test.cpp
   LIBRARIES storage_test_cluster
 )
 dfamin_add_test(replacement
-  SOURCES chosen_minority_test.cpp promised_loss_test.cpp replacement_test.cpp simulated_fleet.cpp
+  SOURCES promised_loss_test.cpp replacement_test.cpp simulated_fleet.cpp
   LIBRARIES storage_test_cluster dfamin_cluster
 )
 

@@ -5,7 +5,9 @@
 #include <ctime>
 #include <numeric>
 
+#include "net/rpc.h"
 #include "storage/protocol.h"
+#include "storage/wide_copy.h"
 #include "tests/storage/storage_cluster.h"
 
 namespace dfamin::storage {
@@ -24,6 +26,10 @@ class Benchmark {
   void run_phases() {
     measure_phase("write", 0, &Benchmark::write_segments);
     measure_phase("read", 0, &Benchmark::read_pieces);
+    if (needs_wide_copies(node_count_)) {
+      measure_phase("wide copy", 0, &Benchmark::write_wide_copies);
+      measure_phase("check of the wide copy", 0, &Benchmark::write_wide_copies);
+    }
     measure_small_writes();
     const unsigned paused_count = (node_count_ + 9) / 10;
     for (NodeId node = 0; node < paused_count; ++node) cluster_.pause_node(node);
@@ -46,6 +52,18 @@ class Benchmark {
     for (auto& future : futures) future = store->put_segment(content_, Retention::kInput);
     std::ranges::transform(futures, segments_.begin() + node * kSegmentsPerNode,
                            [](auto& future) { return future.get(); });
+  }
+
+  void write_wide_copies(NodeId node) {
+    const std::set<NodeId> members = make_node_range(0, node_count_);
+    WideCopyRequest request{{members.begin(), members.end()}, {members.begin(), members.end()}};
+    for (const SegmentRef& segment : std::span(segments_).subspan(node * kSegmentsPerNode, kSegmentsPerNode))
+      request.segments.push_back({kTestJobId, segment});
+    for (WideCopyOutcome outcome = WideCopyOutcome::kIncomplete; outcome != WideCopyOutcome::kComplete;) {
+      std::future<Bytes> reply = cluster_.get_transport(node).call_method(
+          node, Lane::kBulk, kWriteWideCopies, encode_message(request), std::chrono::minutes(10));
+      outcome = std::ranges::max(decode_message<WideCopyReply>(reply.get()).outcomes);
+    }
   }
 
   void read_pieces(NodeId node) {

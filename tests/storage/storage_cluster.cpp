@@ -7,8 +7,10 @@
 namespace dfamin::storage {
 namespace {
 
-constexpr std::array kMethods = {kWriteFragment,  kReadFragments, kCompareInventory, kRequestRepair,
-                                 kProbeFragments, kProbeSpace,    kConfirmFragments, kDiscardSegments};
+constexpr std::array kMethods = {kWriteFragment,     kReadFragments,   kCompareInventory, kRequestRepair,
+                                 kProbeFragments,    kProbeSpace,      kConfirmFragments, kDiscardSegments,
+                                 kWriteInBackground, kProbeWideCopies, kReadWideCopies,   kPruneWideCopies,
+                                 kWriteWideCopies};
 
 }  // namespace
 

@@ -40,13 +40,12 @@ std::vector<MemoryLayout> list_layouts(const ClusterView& view, std::span<const 
   return layouts;
 }
 
-std::string describe_misfit(const ResourceEstimate& estimate, std::uint64_t memory_bytes,
-                            const ClusterView& view, std::size_t node_count) {
+std::string describe_misfit(const ResourceEstimate& estimate, const DiskDemand& disk,
+                            std::uint64_t memory_bytes, const ClusterView& view, std::size_t node_count) {
   return fmt::format(
       "it needs {} of memory and {} of disk on each node; the cluster has {} of memory on {} nodes",
       format_bytes(estimate.memory_bytes),
-      format_bytes(
-          get_required_disk(estimate, view).get_bytes_per_node(list_member_ids(view).size(), node_count)),
+      format_bytes(disk.get_bytes_per_node(list_member_ids(view).size(), node_count)),
       format_bytes(memory_bytes), node_count);
 }
 
@@ -139,17 +138,18 @@ std::vector<NodeId> list_member_ids(const ClusterView& view) {
 }
 
 void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
-                      std::span<const std::uint64_t> free_disk_bytes) {
+                      std::span<const std::uint64_t> free_disk_bytes, std::uint64_t copied_bytes) {
   const std::vector<NodeId> member_ids = list_member_ids(view);
   const std::vector<NodeId> healthy_ids = view.get_healthy_node_ids();
   const std::uint64_t admissible_bytes = get_admissible_memory(view);
   const std::uint64_t memory_bytes = std::min(admissible_bytes, get_usable_memory(view, healthy_ids));
-  const DiskDemand disk = get_required_disk(estimate, view);
+  DiskDemand disk = get_required_disk(estimate, view);
+  disk.copied_bytes = copied_bytes;
   if (estimate.memory_bytes <= memory_bytes && disk.fits_disks(member_ids.size(), free_disk_bytes)) return;
   const auto [min_free_bytes, max_free_bytes] = std::ranges::minmax(free_disk_bytes);
   const std::string message =
       fmt::format("job does not fit: {}, with slack for failures, and {} to {} of free disk on each",
-                  describe_misfit(estimate, memory_bytes, view, healthy_ids.size()),
+                  describe_misfit(estimate, disk, memory_bytes, view, healthy_ids.size()),
                   format_bytes(min_free_bytes), format_bytes(max_free_bytes));
   std::vector all_free_bytes(free_disk_bytes.begin(), free_disk_bytes.end());
   all_free_bytes.resize(member_ids.size(), max_free_bytes);
@@ -175,9 +175,10 @@ void require_capacity_for_shape(const Shape& shape, ClusterView view, std::size_
   const std::uint64_t memory_bytes = get_admissible_memory(view);
   const ResourceEstimate estimate = estimate_resources({shape});
   if (estimate.memory_bytes <= memory_bytes || node_ids.empty()) return;
-  throw JobRefusedError(fmt::format("job does not fit: for its {} states alone {}, with slack for failures",
-                                    format_count(shape.state_count),
-                                    describe_misfit(estimate, memory_bytes, view, node_ids.size())));
+  throw JobRefusedError(fmt::format(
+      "job does not fit: for its {} states alone {}, with slack for failures",
+      format_count(shape.state_count),
+      describe_misfit(estimate, get_required_disk(estimate, view), memory_bytes, view, node_ids.size())));
 }
 
 }  // namespace dfamin

@@ -53,9 +53,10 @@ std::vector<NodeId> list_member_ids(const ClusterView& view);
 
 /// Throws JobRefusedError, with the needed and available figures, unless the job fits the admissible memory
 /// and the free disk of the cluster. Throws UnavailableError instead if it needs nodes that are down.
-/// `free_disk_bytes` has an element for each healthy node, of which there must be one.
+/// `free_disk_bytes` has an element for each healthy node, of which there must be one. For `copied_bytes`,
+/// see DiskDemand.
 void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
-                      std::span<const std::uint64_t> free_disk_bytes);
+                      std::span<const std::uint64_t> free_disk_bytes, std::uint64_t copied_bytes = 0);
 
 /// Throws JobRefusedError if require_capacity would refuse every input of `shape`, even if the nodes that
 /// have not started were as large as the largest one. `min_node_count` counts the node IDs known to be

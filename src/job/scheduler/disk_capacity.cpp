@@ -4,6 +4,7 @@
 
 #include "storage/locator.h"
 #include "storage/loss_model.h"
+#include "storage/wide_copy.h"
 
 namespace dfamin {
 namespace {
@@ -53,7 +54,8 @@ std::uint64_t DiskDemand::get_bytes_per_node(std::size_t node_count, std::size_t
                                    std::size_t writer_count) {
     return get_fragment_bytes_per_node(segment_bytes, node_count, writer_count) + file_bytes / writer_count;
   };
-  return std::max(get_share_bytes(stored_bytes, scratch_bytes, usable_count),
+  return storage::estimate_wide_bytes_per_node(copied_bytes, node_count) +
+         std::max(get_share_bytes(stored_bytes, scratch_bytes, usable_count),
                   get_share_bytes(stored_bytes + extra_stored_bytes,
                                   std::max(scratch_bytes, max_scratch_bytes), node_count));
 }

@@ -22,6 +22,7 @@ struct DiskDemand {
   std::uint64_t extra_stored_bytes = 0;
   /// The scratch files of such a job, if they exceed `scratch_bytes`.
   std::uint64_t max_scratch_bytes = 0;
+  std::uint64_t copied_bytes = 0;  ///< Of segments that get a wide copy in a large cluster.
   /// No space is set aside for an outage that leaves fewer nodes.
   std::size_t min_node_count = 1;
 

@@ -77,6 +77,7 @@ ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
   DiskDemand disk = get_required_disk(estimate, make_cluster_view(node_count, memory_limit_bytes));
   const std::uint64_t uploaded_bytes = record_bytes == 0 ? input.input_bytes : record_bytes;
   disk.stored_bytes += uploaded_bytes + uploaded_bytes / kInputOverheadDivisor + kMinInputOverheadBytes;
+  disk.copied_bytes = uploaded_bytes;
   return {find_limit(estimate.memory_bytes),
           find_limit(estimate.in_memory_bytes),
           disk.get_bytes_per_node(node_count, node_count),

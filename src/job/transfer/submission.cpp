@@ -42,6 +42,15 @@ ResourceEstimate add_pending_results(ResourceEstimate estimate, const JobSnapsho
   return estimate;
 }
 
+/// Returns the size of the inputs whose wide copies may have yet to be written.
+std::uint64_t sum_pending_inputs(const JobSnapshot& snapshot) {
+  std::uint64_t bytes = 0;
+  for (const auto& [name, job] : snapshot.jobs) {
+    if (!job->record.has_ended()) bytes += job->record.specification.input_bytes;
+  }
+  return bytes;
+}
+
 /// For shard files, the statistics are a guess of the rows that they stand for.
 InputStatistics collect_statistics(std::span<const PartRecord> parts, const Dataset& segments,
                                    std::uint64_t input_bytes) {
@@ -84,8 +93,9 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, Reques
 
   const ResourceEstimate estimate =
       estimate_job_resources(statistics, specification.has_shards() ? specification.input_bytes : 0);
-  require_capacity(add_pending_results(estimate, *node.mirror.get_snapshot()), *view,
-                   estimate_free_disk_bytes(poller, *view));
+  const auto snapshot = node.mirror.get_snapshot();
+  require_capacity(add_pending_results(estimate, *snapshot), *view, estimate_free_disk_bytes(poller, *view),
+                   specification.input_bytes + sum_pending_inputs(*snapshot));
   record_demand(estimate, *view, specification);
   specification.initial_checkpoint = write_input_manifest(*store, input);
   if (specification.has_shards()) specification.shards.records = specification.initial_checkpoint;
