@@ -18,7 +18,7 @@ Only the last was built.
 | **a credit, renewed by measuring** | |
 
 A thread reports its allocations in sums of 64 KiB, so `operator new` costs one thread-local addition and one comparison more.
-Each report takes from a shared credit of at most 128 MiB. When that is spent, the budget measures the larger of jemalloc's
+Each report takes from a shared credit of at most 128 MiB, or a 16th of the limit if that is more. When that is spent, the budget measures the larger of jemalloc's
 `stats.resident` and the kernel's resident size: the first has untouched pages, the second stacks and the rest of huge pages.
 Freed memory is purged only when it is in the way, which keeps the gain of retaining it (`scaling.md`).
 

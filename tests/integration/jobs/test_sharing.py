@@ -1,9 +1,11 @@
 """Concurrent jobs, changes of priority, and nodes that drain and return."""
 
 import signal
+import time
 from pathlib import Path
 
-from support.job_steps import get_lowest_resumed_round, hold_job, list_fault_causes, wait_for_status
+from support.job_steps import (get_lowest_resumed_round, hold_job, list_fault_causes, throttle_process,
+                               wait_for_status)
 from support.local_cluster import wait_until
 
 
@@ -75,12 +77,32 @@ def test_node_drains_on_sigterm_and_its_job_takes_it_up_again(start_cluster, sma
     assert cluster.run_json("wait", "job")["digest"] == digest
 
 
-def test_running_job_grows_when_a_node_returns(start_cluster, tmp_path):
-    """A job grows only while it commits, so no pause point can hold it. Its rounds would take minutes."""
-    cluster, path = start_cluster(3), tmp_path / "chain.dfa"
+def hold_long_job(cluster, path):
+    """A job grows only while it commits, so no pause point can hold it then. Its rounds would take minutes."""
     cluster.run("generate", "layered", "--states", 2_000_000, "--symbols", 2, "--depth", 1_900_000,
                 "-o", path)
-    pause, _ = hold_job(cluster, "job", path, "--workers", 3, "--jumps", "off")
+    return hold_job(cluster, "job", path, "--workers", 3, "--jumps", "off")[0]
+
+
+def test_running_job_does_not_grow_onto_a_slow_node(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    pause = hold_long_job(cluster, tmp_path / "chain.dfa")
+
+    def throttle_until_excluded():
+        throttle_process(cluster.get_process_id(2))
+        job = cluster.run_json("status", "job")
+        return 2 not in job["workers"] and "much slower" in job["recoveries"][-1]["cause"] and job
+
+    excluded_status = wait_until(throttle_until_excluded)
+    pause.release_job()
+    time.sleep(40)  # The exclusion ends after 30 s.
+    status = cluster.run_json("status", "job")
+    assert 2 not in status["workers"] or list_fault_causes(status, excluded_status)
+
+
+def test_running_job_grows_when_a_node_returns(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    pause = hold_long_job(cluster, tmp_path / "chain.dfa")
     with cluster.pause_node(2):
         wait_for_status(cluster, "job", lambda job: job["worker_count"] == 2 and job["recoveries"])
     pause.release_job()

@@ -3,13 +3,11 @@
 import array
 import os
 import random
-import signal
 import struct
-import time
 from contextlib import ExitStack
 
 import pytest
-from support.job_steps import wait_for_status
+from support.job_steps import throttle_process, wait_for_status
 from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster
 from support.pause_points import JobPause
@@ -140,9 +138,7 @@ def test_node_whose_disk_was_full_replaces_a_slow_worker(tmp_path):
         filler.unlink()
 
         def throttle_worker():
-            for signal_number, seconds in ((signal.SIGSTOP, 0.3), (signal.SIGCONT, 0.02)) * 6:
-                cluster.processes[workers[0]].send_signal(signal_number)
-                time.sleep(seconds)
+            throttle_process(cluster.processes[workers[0]].pid)
             return substitute in cluster.run_json("status", "job")["workers"]
 
         wait_until(throttle_worker)

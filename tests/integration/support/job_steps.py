@@ -1,6 +1,9 @@
 """Creates, awaits and checks jobs on a cluster."""
 
+import os
 import re
+import signal
+import time
 from contextlib import contextmanager
 
 from .local_cluster import wait_until
@@ -48,6 +51,13 @@ def list_fault_causes(status, earlier_status=None):
 def get_lowest_resumed_round(status, earlier_status=None):
     """Covers all recoveries since `earlier_status`, whatever their causes. There must be one."""
     return min(recovery["resumed_from_round"] for recovery in list_new_recoveries(status, earlier_status))
+
+
+def throttle_process(process_id):
+    """Lets it run for a 16th of about 2 s."""
+    for signal_number, seconds in ((signal.SIGSTOP, 0.3), (signal.SIGCONT, 0.02)) * 6:
+        os.kill(process_id, signal_number)
+        time.sleep(seconds)
 
 
 def hold_job(cluster, name, input_file, *options, **condition):
