@@ -75,8 +75,8 @@ bool MemoryBudget::begin_allocation(std::uint64_t size, std::uint64_t percent) {
     used_bytes = heap_.measure_usage();
   }
   const std::uint64_t total_bytes = used_bytes + pending_bytes;
-  credit_bytes_ =
-      std::clamp(static_cast<std::int64_t>(job_limit_bytes - total_bytes), kMinCreditBytes, get_max_credit_bytes(limit_bytes_));
+  credit_bytes_ = std::clamp(static_cast<std::int64_t>(job_limit_bytes - total_bytes), kMinCreditBytes,
+                             get_max_credit_bytes(limit_bytes_));
   if (total_bytes <= get_share_bytes(limit_bytes_, percent)) return true;
   record_shortage({size, total_bytes - charged_bytes, limit_bytes_, transfer_bytes_ != 0});
   return false;

@@ -52,7 +52,8 @@ Outcome simulate_job(const SimulatedJob& job, const History& list_slow_nodes) {
       committed_work = work;
       ++sample.commit_count;
     }
-    sample.age.seconds_left = job.estimate_factor * std::max(1e-9, job.work_seconds - work) / (1 - sample.waiting_fraction);
+    sample.age.seconds_left =
+        job.estimate_factor * std::max(1e-9, job.work_seconds - work) / (1 - sample.waiting_fraction);
     const std::vector<NodeId> node_ids = policy.select_slow_nodes(sample);
     if (node_ids.empty()) continue;
     excluded_nodes.insert(node_ids.begin(), node_ids.end());
@@ -92,8 +93,9 @@ TEST(SlowNodePolicyTest, NoExclusionCostsMoreThanTheRemainingWorkCanGain) {
 }
 
 TEST(SlowNodePolicyTest, WrongEstimateOfTheTimeLeftOnlyPostponesAnExclusion) {
-  const Outcome outcome = simulate_job({.work_seconds = 1000, .estimate_factor = 0},
-                                       [](double /*time*/, const std::set<NodeId>&) { return std::set<NodeId>{7}; });
+  const Outcome outcome =
+      simulate_job({.work_seconds = 1000, .estimate_factor = 0},
+                   [](double /*time*/, const std::set<NodeId>&) { return std::set<NodeId>{7}; });
   EXPECT_THAT(outcome.exclusion_times, testing::ElementsAre(testing::Lt(25)));
 }
 

@@ -115,7 +115,11 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
   double elapsed_seconds = 0;
   for (const auto& entry : phase_seconds) elapsed_seconds += entry.second;
   const double idle_seconds = std::max(0.0, now - progress.advanced_at);
-  const TimeEstimate estimate = record.has_epoch() ? estimate_time_left(snapshot.history, job, sum_computing_seconds(phase_seconds), is_progress_current(job) ? progress.seconds_left - idle_seconds : -1) : TimeEstimate{};
+  const TimeEstimate estimate =
+      record.has_epoch()
+          ? estimate_time_left(snapshot.history, job, sum_computing_seconds(phase_seconds),
+                               is_progress_current(job) ? progress.seconds_left - idle_seconds : -1)
+          : TimeEstimate{};
   nlohmann::json status = {
       {"name", job.name},
       {"job_id", job.id},

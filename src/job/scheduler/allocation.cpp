@@ -142,7 +142,8 @@ std::optional<EpochPlan> plan_growth(const SchedulingState& state, const Job& jo
   const double saved_share = 1 - static_cast<double>(job.record.plan.participants.size()) /
                                      static_cast<double>(new_plan->participants.size());
   // The rest of the job is taken to be as long as the epoch so far, unless its estimate is shorter.
-  if (!age.has_lasted(0, 1 / saved_share) || age.ends_before_payoff(saved_share, age.first_commit_seconds)) return std::nullopt;
+  if (!age.has_lasted(0, 1 / saved_share) || age.ends_before_payoff(saved_share, age.first_commit_seconds))
+    return std::nullopt;
   // If the new workers fit into vacant shards, the others keep their rows.
   std::optional<EpochPlan> plan = demand.plan_on_nodes(node_ids);
   return plan && !lacks_workers(*plan, *new_plan) ? plan : new_plan;

@@ -297,7 +297,8 @@ bool Scheduler::grow_job(Job job) {
   Probes probes;
   const auto plan_without_slow_nodes = [&](SchedulingState state) {
     std::erase_if(state.eligible_nodes, [&](NodeId node_id) {
-      return term_.exclusions.was_slow(state.view, node_id, state.now) && state.snapshot.find_job_on_node(node_id) == nullptr;
+      return term_.exclusions.was_slow(state.view, node_id, state.now) &&
+             state.snapshot.find_job_on_node(node_id) == nullptr;
     });
     return plan_growth(state, job);
   };

@@ -187,7 +187,8 @@ EpochAge Committer::get_age(std::span<const JobSummary> history) const {
   const TimeEstimate estimate =
       estimate_time_left(history, {.record = epoch_record_, .progress = progress},
                          sum_computing_seconds(progress.phase_seconds), progress.seconds_left);
-  return {get_clock_seconds() - start_time_, age_.first_commit_seconds, age_.commit_count, estimate.seconds_left};
+  return {get_clock_seconds() - start_time_, age_.first_commit_seconds, age_.commit_count,
+          estimate.seconds_left};
 }
 
 EpochError Committer::get_error() const {

@@ -78,7 +78,7 @@ def test_node_drains_on_sigterm_and_its_job_takes_it_up_again(start_cluster, sma
 
 
 def hold_long_job(cluster, path):
-    """A job grows only while it commits, so no pause point can hold it then. Its rounds would take minutes."""
+    """A job grows only while it commits, so no pause point can hold it. Its rounds would take minutes."""
     cluster.run("generate", "layered", "--states", 2_000_000, "--symbols", 2, "--depth", 1_900_000,
                 "-o", path)
     return hold_job(cluster, "job", path, "--workers", 3, "--jumps", "off")[0]
