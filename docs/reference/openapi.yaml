@@ -601,7 +601,7 @@ components:
       required: [coordinator, connected, nodes]
       properties:
         coordinator: {type: [integer, "null"]}
-        connected: {type: boolean, description: "The node has a quorum. If not, no node is `healthy`."}
+        connected: {type: boolean, description: "The node has a quorum of the voters and of the members. If not, no node is `healthy`."}
         version: {type: string, description: The program version that the cluster runs.}
         fully_redundant: {type: boolean, description: All stored data survives each tolerated loss. Otherwise `problems` says why.}
         problems: {type: array, items: {type: string}, description: "Each says what is wrong, and what to do."}
@@ -620,7 +620,7 @@ components:
               id: {type: integer}
               healthy: {type: boolean, description: The node holds its lease and is neither removed nor `joining`. Only `state` says whether it replies.}
               state:
-                description: The records of a `joining` node count in no majority yet. A `silent` node did not reply within a second. A `down` node has lost its lease.
+                description: The records of a `joining` node count in no majority yet. A `silent` node did not reply in time. A `down` node has lost its lease.
                 enum: [healthy, joining, silent, down, never-started, no-quorum, standby, removed]
               version: {type: string, description: "Of the program, when the node last registered. Absent if unknown."}
               has_lease: {type: boolean, description: "The node is registered, even if it is removed or on standby."}

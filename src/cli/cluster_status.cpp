@@ -71,7 +71,9 @@ std::string find_obstacle(ApiClient& client, std::size_t min_node_count) try {
     return fmt::format("{} nodes are healthy, expected at least {}{}", healthy_count, min_node_count,
                        format_problems(status));
   }
-  return accepts_jobs(status) ? "" : "it accepts no jobs" + format_problems(status);
+  if (!accepts_jobs(status)) return "it accepts no jobs" + format_problems(status);
+  client.list_jobs();  // A status shows the loss of the members' majority only after some seconds.
+  return "";
 } catch (const UnavailableError& error) {
   return error.what();
 }
@@ -92,7 +94,7 @@ void print_cluster_status(const ClientConfig& config, bool print_json) {
   } else {
     print_cluster_table(status);
   }
-  if (!status.at("connected")) throw UnavailableError("no node that answered has an etcd quorum");
+  if (!status.at("connected")) throw UnavailableError("no node that answered has a quorum");
 }
 
 void wait_for_cluster(const ClientConfig& config, std::size_t min_node_count, std::chrono::seconds timeout) {

@@ -45,6 +45,20 @@ void add_damage_problem(json& problems, const json& nodes, const std::vector<Vot
                    match_reports(reports, &VoterReport::is_damaged));
 }
 
+void add_full_disk_problem(json& problems, const json& nodes) {
+  add_node_problem(problems, nodes, "Disk full", "Delete finished jobs.",
+                   [](const json& node) { return node.value("disk_full", false); });
+}
+
+/// Returns how many further members must reply for a majority of those in `nodes`.
+std::size_t count_missing_members(const json& nodes) {
+  const auto is_member = [](const json& node) { return !node.at("removed") && !node.at("retired"); };
+  const std::size_t majority_size = std::ranges::count_if(nodes, is_member) / 2 + 1;
+  const std::size_t reply_count =
+      std::ranges::count_if(nodes, [&](const json& node) { return is_member(node) && !is_silent(node); });
+  return majority_size - std::min(majority_size, reply_count);
+}
+
 constexpr const char* kOldestRollingVersion = "0.4.0";
 
 void add_version_problems(json& problems, const json& nodes, const std::string& cluster_version) {
@@ -107,9 +121,13 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
       "jobs are stalled.",
       voter_count > 0 ? fmt::format(" (at least {} of {})", voter_count / 2 + 1, voter_count) : "")});
   add_damage_problem(problems, nodes, reports);
-  const std::string last_remedy =
-      "a majority of the members rebuilds etcd within a minute. If it does not, `dfamin cluster recover "
-      "--directory DIRECTORY` names the cause.";
+  const std::string last_remedy = count_missing_members(nodes) > 0
+                                      ? "etcd is rebuilt only once a majority of the members runs. If too "
+                                        "many are gone for good, `dfamin "
+                                        "cluster recover --directory DIRECTORY` names what may be lost."
+                                      : "a majority of the members rebuilds etcd within a minute. If it does "
+                                        "not, `dfamin cluster recover "
+                                        "--directory DIRECTORY` names the cause.";
   add_node_problem(
       problems, nodes, "Silent voters",
       "Start or reconnect them, and the jobs resume by themselves. If they cannot return, " + last_remedy,
@@ -148,6 +166,21 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
   return problems;
 }
 
+json list_member_quorum_problems(const json& nodes, const std::vector<VoterReport>& reports) {
+  json problems =
+      json::array({"No quorum: this node reaches etcd, but no majority of the members has confirmed the job "
+                   "records to it. "
+                   "Unless they run elsewhere, jobs are stalled."});
+  const std::size_t missing_count = count_missing_members(nodes);
+  add_node_problem(problems, nodes, "Silent nodes",
+                   fmt::format("Start or reconnect {}them.",
+                               missing_count > 0 ? fmt::format("at least {} of ", missing_count) : ""),
+                   is_silent);
+  add_damage_problem(problems, nodes, reports);
+  add_full_disk_problem(problems, nodes);
+  return problems;
+}
+
 json list_node_problems(const json& nodes, const std::vector<VoterReport>& reports,
                         const std::string& cluster_version) {
   json problems = json::array();
@@ -172,10 +205,9 @@ json list_node_problems(const json& nodes, const std::vector<VoterReport>& repor
                    "Jobs run without them. Start them, or run `dfamin cluster remove`.",
                    [](const json& node) { return node.at("state") == "never-started"; });
   add_node_problem(
-      problems, nodes, "No reply within a second", "They are overloaded, or have just failed.",
+      problems, nodes, "No reply", "They are overloaded, or have just failed.",
       [&](const json& node) { return is_silent(node) && cluster_version == get_program_version(); });
-  add_node_problem(problems, nodes, "Disk full", "Delete finished jobs.",
-                   [](const json& node) { return node.value("disk_full", false); });
+  add_full_disk_problem(problems, nodes);
   return problems;
 }
 

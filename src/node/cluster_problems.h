@@ -8,10 +8,14 @@
 
 namespace dfamin {
 
-/// For a node without a quorum. `reports` are those of the nodes that reply.
+/// For a node without a quorum of the voters. `reports` are those of the nodes that reply.
 nlohmann::json list_quorum_problems(const nlohmann::json& nodes, const std::vector<VoterReport>& reports);
 
-/// For a node with a quorum.
+/// For a node that has a quorum of the voters, but no publications.
+nlohmann::json list_member_quorum_problems(const nlohmann::json& nodes,
+                                           const std::vector<VoterReport>& reports);
+
+/// For a node with both.
 nlohmann::json list_node_problems(const nlohmann::json& nodes, const std::vector<VoterReport>& reports,
                                   const std::string& cluster_version);
 

@@ -17,6 +17,7 @@ std::string_view get_node_state(const NodeInfo& node, bool is_connected, const N
   if (node.removed) return "removed";
   if (!is_connected) return status != nullptr ? "no-quorum" : "silent";
   if (node.incarnation == 0) return "never-started";
+  if (node.registering) return "joining";
   if (!node.alive) return node.standby ? "standby" : "down";
   if (status == nullptr) return "silent";
   return status->is_admitted ? "healthy" : "joining";
@@ -120,14 +121,15 @@ void add_unregistered_nodes(const NodeConfig& config, ClusterView& view) {
   }
 }
 
-json describe_cluster(const NodeContext& context, StatusPoller& poller) {
-  bool is_connected = context.membership.is_connected();
+json describe_cluster(const NodeContext& context, StatusPoller& poller, bool lacks_member_quorum) {
+  bool has_voter_quorum = context.membership.is_connected();
+  bool is_connected = has_voter_quorum && !lacks_member_quorum;
   ClusterView view = *context.membership.get_view();
   if (!is_connected)
     view = make_disconnected_view(std::move(view), context.config, context.membership.get_latest_voters());
   const std::map<NodeId, NodeStatus> statuses = poller.fetch_fresh_statuses(view);
-  if (is_connected && !has_quorum(context.etcd)) {
-    is_connected = false;
+  if (has_voter_quorum && !has_quorum(context.etcd)) {
+    has_voter_quorum = is_connected = false;
     view.coordinator.reset();
   }
   const AuditRecord audit = get_audit_record(context.membership);
@@ -151,8 +153,9 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
       description.update({{"healthy", false}, {"has_lease", false}, {"fully_redundant", false}});
   }
   const std::vector<VoterReport> reports = fetch_reports(context, view, statuses);
-  json problems =
-      is_connected ? list_node_problems(nodes, reports, view.version) : list_quorum_problems(nodes, reports);
+  json problems = is_connected       ? list_node_problems(nodes, reports, view.version)
+                  : has_voter_quorum ? list_member_quorum_problems(nodes, reports)
+                                     : list_quorum_problems(nodes, reports);
   add_fork_problem(problems, context.membership.get_diverged_voters().addresses,
                    context.membership.get_history().has_stored_records());
   json unreadable_jobs =

@@ -9,6 +9,6 @@ namespace dfamin {
 void add_unregistered_nodes(const NodeConfig& config, ClusterView& view);
 
 /// JobService::get_cluster_status has the contract.
-nlohmann::json describe_cluster(const NodeContext& context, StatusPoller& poller);
+nlohmann::json describe_cluster(const NodeContext& context, StatusPoller& poller, bool lacks_member_quorum);
 
 }  // namespace dfamin

@@ -68,7 +68,8 @@ bool Node::can_stop() const {
 
 bool Node::is_healthy() const {
   return membership_.is_connected() && membership_.get_view()->is_healthy(config_.address.id) &&
-         record_store_.get_activity().is_admitted && !worker_.is_draining();
+         write_barrier_.has_member_quorum() && record_store_.get_activity().is_admitted &&
+         !worker_.is_draining();
 }
 
 void Node::collect_garbage() {

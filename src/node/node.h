@@ -65,7 +65,7 @@ class Node {
   JobMirror mirror_;
   const NodeContext context_;
   PublicationService publication_service_{context_, record_store_};
-  PublicationClient publications_{context_};
+  PublicationClient publications_{context_, &write_barrier_};
   Worker worker_;
   StatusPoller status_poller_;
   Scheduler scheduler_;

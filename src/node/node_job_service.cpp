@@ -205,8 +205,8 @@ class NodeJobService : public JobService {
     return results_.read_result(name, job_id, dataset, first_state, end_state, version);
   }
 
-  nlohmann::json get_cluster_status() override { return describe_cluster(node_, status_poller_); }
-  std::vector<MetricSample> collect_metrics() override { return collect_node_metrics(node_); }
+  nlohmann::json get_cluster_status() override { return describe_cluster(node_, status_poller_, lacks_member_quorum()); }
+  std::vector<MetricSample> collect_metrics() override { return collect_node_metrics(node_, lacks_member_quorum()); }
   bool is_coordinator() const override { return node_.is_coordinator(); }
 
  private:
@@ -297,6 +297,12 @@ class NodeJobService : public JobService {
 
   /// Fails at once instead of after a timeout of etcd or storage, so that the client moves on to another
   /// node.
+  /// A node on standby gets no publications.
+  bool lacks_member_quorum() const {
+    return node_.membership.get_view()->version == node_.config.program_version &&
+           !write_barrier_.has_member_quorum();
+  }
+
   void require_quorum() const {
     if (!node_.membership.is_connected()) {
       throw UnavailableError(

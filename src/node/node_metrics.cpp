@@ -80,7 +80,7 @@ std::vector<MetricSample> collect_cluster_metrics(const NodeContext& node) {
   };
   ClusterView view = *node.membership.get_view();
   add_unregistered_nodes(node.config, view);
-  const auto is_down = [](const auto& entry) { return !entry.second.alive && !entry.second.removed; };
+  const auto is_down = [](const auto& entry) { return !entry.second.is_running() && !entry.second.removed; };
   std::vector<MetricSample> samples = {
       make_sample("healthy_nodes", "Nodes of the cluster that can get work.",
                   view.get_healthy_node_ids().size()),
@@ -102,11 +102,11 @@ std::vector<MetricSample> collect_cluster_metrics(const NodeContext& node) {
 
 }  // namespace
 
-std::vector<MetricSample> collect_node_metrics(const NodeContext& node) {
+std::vector<MetricSample> collect_node_metrics(const NodeContext& node, bool lacks_member_quorum) {
   std::vector<MetricSample> samples;
   try {
     // Without a quorum, the mirror only shows the past.
-    if (node.membership.is_connected()) samples = collect_cluster_metrics(node);
+    if (node.membership.is_connected() && !lacks_member_quorum) samples = collect_cluster_metrics(node);
   } catch (const UnavailableError& error) {
     spdlog::debug("metrics of the cluster are omitted: {}", error.what());
   }
@@ -119,7 +119,8 @@ std::vector<MetricSample> collect_node_metrics(const NodeContext& node) {
       view->desired_voters.contains(node_id) && view->is_healthy(node_id) && !view->nodes.at(node_id).voter;
   samples.insert(
       samples.end(),
-      {make_sample("connected", "1 if this node reaches an etcd quorum.", is_connected),
+      {make_sample("connected", "1 if this node has a quorum of the voters and of the members.",
+                   is_connected),
        make_sample("coordinator", "1 if this node is the coordinator.",
                    is_connected && node.is_coordinator()),
        make_sample("resident_bytes", "Resident memory of this node.", get_resident_bytes()),

@@ -188,7 +188,7 @@ class PublishedJobService : public JobService {
 
   json get_cluster_status() override {
     json status = service_->get_cluster_status();
-    if (status.at("connected")) {
+    if (node_.membership.is_connected()) {
       for (const std::string& problem : publications_.fetch_problems()) status["problems"].push_back(problem);
     }
     return status;

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr int kWorkingEtcdFactor = 3;
 /// For an etcd that nodes have yet to join, as after a rebuild. One silent node can end its quorum.
 constexpr int kIncompleteEtcdDivisor = 2;
+/// Leaves 40 of the promised 60 s for a rebuild. A failure timeout of over 10 s raises it to twice that.
+constexpr Clock::duration kSilentVoterTimeout = 20s;
 constexpr std::int64_t kMaxBackoffFactor = 8;
 constexpr Clock::duration kSurveyDelayPerRank = 100ms;
 constexpr Clock::duration kMaxSurveyDelay = 30s;
@@ -52,6 +54,9 @@ Clock::duration choose_stall_timeout(const StallSurvey& survey, Clock::duration 
              lacks_voters(survey)) {
     timeout /= kIncompleteEtcdDivisor;
   }
+  // A long failure timeout is for the leases of many nodes. Voters that do not even report are not just slow.
+  if (survey.voter_reports.size() < quorum_size)
+    timeout = std::min(timeout, std::max(kSilentVoterTimeout, base_timeout * 2 / 5));
   // Each further one waits longer, in case the previous ones were only slow.
   return timeout * std::clamp<std::int64_t>(survey.unpublished_rebuild_count, 1, kMaxBackoffFactor);
 }

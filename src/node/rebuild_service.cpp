@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "cluster/membership/records.h"
+#include "cluster/membership/registration.h"
 #include "cluster/membership/stored_cluster_keys.h"
 #include "cluster/membership/upgrade.h"
 #include "cluster/provisioning/recovery.h"
@@ -265,7 +266,8 @@ void RebuildService::run_attempt(const RebuildRequest& request, const RebuildOpt
         awaits_upgrade_rebuild(*membership_.get_mirror()))
       mark_inherited_jobs(records.jobs);
     return EtcdImport{{records.members.generation, records.members.changes},
-                      [&](EtcdClient& etcd) { import_records(etcd, records, config_.program_version); }};
+                      [&](EtcdClient& etcd) { import_records(etcd, records, config_.program_version);
+expect_registrations(etcd, config_, records.confirmed_nodes); }};
   });
   spdlog::info("event=rebuild_finished generation={} record_count={} accepted_data_loss={}",
                records.members.generation.counter, records.jobs.size(), records.may_have_lost_records);

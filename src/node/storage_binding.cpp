@@ -64,7 +64,7 @@ std::vector<StorageMember> list_storage_members(const ClusterView& view) {
   std::vector<StorageMember> members;
   members.reserve(view.nodes.size());
   for (const auto& [node_id, node] : view.nodes)
-    members.push_back({node_id, node.address.host, node.zone, node.alive, node.removed,
+    members.push_back({node_id, node.address.host, node.zone, node.is_running(), node.removed,
                        node.registration_revision, node.drained, node.retired});
   return members;
 }

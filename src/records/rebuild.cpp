@@ -272,11 +272,12 @@ void Rebuild::finish_confirmation(Reports reports) {
       throw RebuildInterruptedError(fmt::format("node {} has made a promise to a later rebuild", node));
   }
   RebuiltRecords result{.members = members_,
+                        .confirmed_nodes = list_nodes(reports),
                         .placement = records_.get_placement(),
                         .cluster_record = records_.get_cluster_record(),
                         .may_have_lost_records = check_loss_risk(reports)};
   result.members.generation = generation_;
-  if (const std::set<NodeId> nodes = list_nodes(reports); !members_.has_majority(nodes)) {
+  if (const std::set<NodeId>& nodes = result.confirmed_nodes; !members_.has_majority(nodes)) {
     if (nodes.empty()) throw RebuildInterruptedError("no node has confirmed its promise");
     result.dropped_members = members_.members;
     result.dropped_members.insert(members_.previous_members.begin(), members_.previous_members.end());

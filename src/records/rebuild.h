@@ -43,6 +43,7 @@ struct RebuiltRecords {
   MemberList members;  ///< Has the new generation.
   /// The silent members that `members` omits, because the others would not be a majority.
   std::set<NodeId> dropped_members;
+  std::set<NodeId> confirmed_nodes;  ///< Those that have answered the last step.
   PlacementRecord placement;
   ClusterRecord cluster_record;
   std::vector<StoredJob> jobs;  ///< With distinct names. Includes the tombstones.

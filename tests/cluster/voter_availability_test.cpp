@@ -1,7 +1,6 @@
 #include "cluster/membership/voter_availability.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace dfamin {
 namespace {
@@ -100,7 +99,8 @@ TEST_F(VoterAvailabilityTest, RegistrationsAfterARebuildLeaveAtMostOneExtraVoter
   std::size_t max_voter_count = 0;
   for (NodeId step = 1; step <= kNodeCount / kRegistrationsPerStep; ++step) {
     for (NodeId node_id = 0; node_id < kNodeCount; ++node_id)
-      view_.nodes[node_id].alive = node_id < step * kRegistrationsPerStep;
+      view_.nodes[node_id] = {.alive = node_id < step * kRegistrationsPerStep,
+                              .registering = node_id >= step * kRegistrationsPerStep};
     view_.desired_voters =
         select_voters(availability_.list_candidates(view_, members_, Clock::time_point(step * 700ms)));
     const auto joiner = std::ranges::find_if(view_.desired_voters, [&](NodeId node_id) {
@@ -112,8 +112,14 @@ TEST_F(VoterAvailabilityTest, RegistrationsAfterARebuildLeaveAtMostOneExtraVoter
     if (index && step % kStepsPerRemoval == 0)
       members_.erase(members_.begin() + static_cast<std::ptrdiff_t>(*index));
   }
-  // A known issue, so the expectation must fail.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_voter_count, kMaxVoterCount + 1), "max_voter_count");
+  EXPECT_EQ(max_voter_count, kMaxVoterCount);
+}
+
+TEST_F(VoterAvailabilityTest, WaitingForTheRemovalOfATenthVoterIsNoFailure) {
+  for (NodeId node_id = 0; node_id <= 10; ++node_id) view_.nodes[node_id].alive = true;
+  for (NodeId node_id = 3; node_id < 10; ++node_id) members_.push_back({node_id});
+  view_.desired_voters = {2, 3, 4, 5, 6, 7, 8, 9, 10};
+  for (const auto time : {0s, 21s}) EXPECT_THAT(list_unavailable_nodes(time), IsEmpty());
 }
 
 }  // namespace

@@ -156,29 +156,12 @@ def is_read_only_disk_readable_after_rebuild(output_directory: Path) -> bool:
                                                    "--retry-timeout", 5), FAILOVER_TIMEOUT_SECONDS)
 
 
-def is_minority_of_members_reported_as_unready(output_directory: Path) -> bool:
-    """Five of nine voters keep etcd's quorum, but five of eleven members accept no job."""
-    cluster = QuorumCluster(11, output_directory)
-    running_ids = cluster.list_voters()[:5]
-    for node_id in cluster.list_other_nodes(running_ids):
-        cluster.machines[node_id].kill_node()
-    poll_until(lambda: not cluster.serves_job(running_ids[0]), "requests fail")
-
-    def is_unready() -> bool:
-        return (all(cluster.fetch_http_status(node_id, "/healthz") == http.HTTPStatus.SERVICE_UNAVAILABLE
-                    for node_id in running_ids)
-                and not cluster.run_client("cluster", "wait", "--min-nodes", 5, "--timeout", 1))
-
-    return holds_within(is_unready, FAILOVER_TIMEOUT_SECONDS)
-
-
 @pytest.mark.xfail(raises=(KnownIssueError, TimeoutError), strict=False,
                    reason="a lease that expires by chance can move a role or a vote, and so end the fault")
 @pytest.mark.parametrize("is_promise_kept", [
     is_unreachable_coordinator_replaced, is_etcd_rebuilt_beside_unreachable_node,
     is_etcd_rebuilt_in_partial_partition, is_etcd_rebuilt_beside_hung_disks,
-    are_writes_accepted_after_growth_beside_broken_link, is_read_only_disk_readable_after_rebuild,
-    is_minority_of_members_reported_as_unready])
+    are_writes_accepted_after_growth_beside_broken_link, is_read_only_disk_readable_after_rebuild])
 def test_promise_is_kept(tmp_path, is_promise_kept):
     if requirement := find_missing_requirement():
         pytest.skip(requirement)

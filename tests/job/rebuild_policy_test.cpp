@@ -1,6 +1,5 @@
 #include "node/rebuild_policy.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/membership/outage_timers.h"
@@ -78,9 +77,10 @@ TEST(RebuildPolicyTest, FirstMemberOfAnyMajorityAsksWithinTheTimeout) {
 TEST(RebuildPolicyTest, LargestClusterHasHalfAMinuteLeftForItsRebuild) {
   NodeConfig config;
   config.failure_timeout = 10s;  // As `cluster init` sets it for 1,000 hosts.
-  const std::chrono::seconds timeout = choose_timeout("nnnn-----", 9, 0, get_replacement_delay(config));
-  // A known issue, so the expectation must fail.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(timeout, 30s), "timeout");
+  EXPECT_EQ(choose_timeout("nnnn-----", 9, 0, get_replacement_delay(config)), 20s);
+  EXPECT_EQ(choose_timeout("nnnnn----", 9, 0, get_replacement_delay(config)), 50s);
+  config.failure_timeout = 60s;
+  EXPECT_EQ(choose_timeout("nnnn-----", 9, 0, get_replacement_delay(config)), 120s);
 }
 
 }  // namespace

@@ -38,9 +38,13 @@ struct NodeInfo {
   bool data_loss_accepted = false;
   /// The node has stayed down, and counts in no majority until it returns. See retirement.h.
   bool retired = false;
+  /// The node has taken part in the latest rebuild of etcd, and still has time to register with that. It gets
+  /// no work yet, but it is not down.
+  bool registering = false;
 
   bool is_member() const { return !removed && !retired; }
   bool has_lease() const { return alive || standby; }
+  bool is_running() const { return alive || registering; }
   bool is_healthy() const { return alive && !removed; }
   bool operator==(const NodeInfo&) const = default;
 };
@@ -87,6 +91,7 @@ struct ClusterView {
   bool is_drained(NodeId node_id) const;
   /// Ignores removed and retired nodes.
   bool are_all_nodes_alive() const;
+  std::size_t count_registering_nodes() const;
   bool is_coordinator(NodeId node_id) const { return coordinator && coordinator->node_id == node_id; }
 };
 

@@ -1,6 +1,7 @@
 #include "cluster/membership/membership.h"
 
 #include <absl/random/random.h>
+#include <fmt/format.h>
 
 #include "base/clock.h"
 #include "cluster/membership/election.h"
@@ -28,6 +29,21 @@ constexpr std::size_t kDiscoveryFanOut = 3;
 
 constexpr auto kRejoinTimeout = 8s;
 constexpr auto kDeregistrationTimeout = 500ms;
+
+/// Writes at most three lines, and only one for all registrations after a rebuild.
+void log_node_changes(const ClusterView& previous, const ClusterView& view) {
+  std::vector<NodeId> up_ids;
+  std::vector<NodeId> down_ids;
+  for (const auto& [node_id, node] : view.nodes) {
+    const auto known = previous.nodes.find(node_id);
+    if (known != previous.nodes.end() && known->second.is_running() != node.is_running())
+      (node.is_running() ? up_ids : down_ids).push_back(node_id);
+  }
+  if (!up_ids.empty()) spdlog::info("node {} is up", fmt::join(up_ids, ", "));
+  if (!down_ids.empty()) spdlog::info("node {} is down", fmt::join(down_ids, ", "));
+  if (previous.count_registering_nodes() > 0 && view.count_registering_nodes() == 0)
+    spdlog::info("event=registrations_ended healthy_node_count={}", view.get_healthy_node_ids().size());
+}
 
 }  // namespace
 
@@ -58,12 +74,10 @@ class Membership::Impl {
     hide_previous_process(snapshot.get_entries(), view);
     for (const auto& [node_id, node] : view.nodes) {
       const auto known = previous->nodes.find(node_id);
-      if (known == previous->nodes.end() || known->second.address != node.address) {
+      if (known == previous->nodes.end() || known->second.address != node.address)
         transport_.set_peer_address(node_id, node.address.get_peer_address());
-      } else if (known->second.alive != node.alive) {
-        spdlog::info("node {} is {}", node_id, node.alive ? "up" : "down");
-      }
     }
+    log_node_changes(*previous, view);
     if (view.version != previous->version && view.version != config_.program_version && !view.nodes.empty()) {
       spdlog::warn("event=standby node_version={} cluster_version={}", config_.program_version, view.version);
     }

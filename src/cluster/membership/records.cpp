@@ -36,6 +36,10 @@ bool ClusterView::are_all_nodes_alive() const {
                              [](const auto& node) { return node.second.alive || !node.second.is_member(); });
 }
 
+std::size_t ClusterView::count_registering_nodes() const {
+  return std::ranges::count_if(nodes, [](const auto& node) { return node.second.registering; });
+}
+
 ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
                         const ClusterView& previous) {
   ClusterView view{.revision = revision};
@@ -76,6 +80,13 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
     node.retired =
         !has_lease && !node.removed && view.retirement && view.retirement->retired_nodes.contains(node_id);
     node.voter = voters.current.contains(node_id);
+  }
+  if (const auto entry = entries.find(kRegisteringKey); entry != entries.end()) {
+    for (const NodeId node_id : json::parse(entry->second.value)) {
+      const auto node = view.nodes.find(node_id);
+      if (node != view.nodes.end() && !node->second.drained && !node->second.retired)
+        node->second.registering = node->second.registration_revision < entry->second.mod_revision;
+    }
   }
   return view;
 }

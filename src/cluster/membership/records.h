@@ -16,6 +16,9 @@ inline constexpr const char* kCoordinatorKey =
     "mirrored/cluster/v1/coordinator";                                   // NodeId; under the node's lease.
 inline constexpr const char* kVotersKey = "mirrored/cluster/v1/voters";  // VoterRecord.
 inline constexpr const char* kRetirementKey = "mirrored/cluster/v1/retirement";  // RetirementRecord.
+/// The IDs of the nodes that have confirmed a rebuild, under a lease that lasts until they must have
+/// registered.
+inline constexpr const char* kRegisteringKey = "mirrored/cluster/v1/registering";
 /// The cluster's version. It is no pending node, despite its prefix.
 inline constexpr const char* kVersionKey = "mirrored/cluster/v1/pending/version";
 

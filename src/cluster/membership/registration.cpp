@@ -21,6 +21,14 @@ constexpr std::uint64_t kIncarnationLimit = std::uint64_t{1} << 53;
 
 }  // namespace
 
+void expect_registrations(EtcdClient& etcd, const NodeConfig& config, const std::set<NodeId>& node_ids) {
+  const LeaseId lease =
+      etcd.grant_lease(2 * config.failure_timeout + std::chrono::ceil<std::chrono::seconds>(
+                                                        kSlowRegistrationInterval * std::ssize(node_ids)));
+  etcd.commit_transaction(
+      {.on_success = {make_put(kRegisteringKey, nlohmann::json(node_ids).dump(), lease)}});
+}
+
 Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const Observable<ClusterView>& views,
                            Transport& transport)
     : config_(config),
@@ -65,11 +73,15 @@ bool Registration::is_turn_to_register(const ClusterView& view) {
   if (view.revision == 0) return false;
   const auto now = Clock::now();
   if (!turn_time_) {
+    const bool is_rebuilt = view.count_registering_nodes() > 0;
+    const auto is_waiting = [&](const auto& entry) {
+      return is_rebuilt ? entry.second.registering : !entry.second.has_lease();
+    };
     // After a full restart, the view still shows the previous processes as alive.
-    const NodeId rank = registration_revision_ == 0
-                            ? node_.address.id
-                            : std::count_if(view.nodes.begin(), view.nodes.lower_bound(node_.address.id),
-                                            [](const auto& entry) { return !entry.second.has_lease(); });
+    const NodeId rank =
+        registration_revision_ == 0 && !is_rebuilt
+            ? node_.address.id
+            : std::count_if(view.nodes.begin(), view.nodes.lower_bound(node_.address.id), is_waiting);
     turn_time_ = now + rank * kRegistrationInterval;
   }
   if (now < *turn_time_ || !has_turn_after_rebuild(view, now)) return false;
@@ -81,10 +93,10 @@ bool Registration::is_turn_to_register(const ClusterView& view) {
 /// A rebuilt etcd has one member at first, which also relays the view to all nodes. So a node waits until
 /// most earlier ones have registered, or would have at a fifth of the usual rate.
 bool Registration::has_turn_after_rebuild(const ClusterView& view, Clock::time_point now) {
-  if (get_generation_counter(view.revision) == 0 || registration_revision_ != 0) return true;
+  if (registration_revision_ != 0) return true;
   const std::ptrdiff_t waiting_count =
       std::count_if(view.nodes.begin(), view.nodes.lower_bound(node_.address.id),
-                    [](const auto& entry) { return entry.second.is_member() && !entry.second.has_lease(); });
+                    [](const auto& entry) { return entry.second.registering; });
   rebuild_turn_time_ = std::min(rebuild_turn_time_, now + (waiting_count - kMaxConcurrentRegistrationCount) *
                                                               kSlowRegistrationInterval);
   return now >= rebuild_turn_time_;

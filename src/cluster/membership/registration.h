@@ -9,6 +9,9 @@
 
 namespace dfamin {
 
+/// Marks `node_ids` as NodeInfo::registering in a rebuilt `etcd`, which has their records.
+void expect_registrations(EtcdClient& etcd, const NodeConfig& config, const std::set<NodeId>& node_ids);
+
 /// A node's lease and the keys that make it a live member. One thread calls renew_or_register; the const
 /// methods are thread-safe.
 class Registration {

@@ -43,7 +43,7 @@ void RetirementManager::retire_lost_members() {
   std::set<NodeId> down_members;
   std::set<NodeId> live_members;
   for (const auto& [node_id, node] : view->nodes) {
-    if (context_.registration.is_connected() && node.is_member())
+    if (context_.registration.is_connected() && node.is_member() && !node.registering)
       (node.has_lease() ? live_members : down_members).insert(node_id);
   }
   const Clock::time_point now = Clock::now();

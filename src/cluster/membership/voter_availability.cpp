@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "etcd/client/etcd_admin.h"
+
 namespace dfamin {
 namespace {
 
@@ -24,8 +26,8 @@ std::vector<VoterCandidate> VoterAvailability::list_candidates(const ClusterView
   for (const auto& [node_id, node] : view.nodes) {
     if (!incumbents.contains(node_id)) continue;
     // etcd admits one learner at a time, and the wait for another's turn is no failure.
-    const bool may_join = learners.empty() || learners.contains(node_id);
-    if (!node.alive) down_nodes.insert(node_id);
+    const bool may_join = learners.empty() ? voters.size() < kMaxEtcdMemberCount : learners.contains(node_id);
+    if (!node.is_running()) down_nodes.insert(node_id);
     if (node.alive && !voters.contains(node_id) && may_join) joining_nodes.insert(node_id);
   }
   const std::set<NodeId> lost_nodes = find_lost_nodes(down_nodes, now);
@@ -37,7 +39,7 @@ std::vector<VoterCandidate> VoterAvailability::list_candidates(const ClusterView
   NodeId departed_count = 0;
   for (const auto& [node_id, node] : view.nodes) {
     departed_count += node.is_member() ? 0 : 1;
-    if (!node.is_member() || !(node.alive || incumbents.contains(node_id))) continue;
+    if (!node.is_member() || !(node.is_running() || incumbents.contains(node_id))) continue;
     // A removed voter stays until all desired voters have joined, which a lost node never does.
     if (has_removed_voter && lost_nodes.contains(node_id) && !voters.contains(node_id)) continue;
     const bool is_available = !lost_nodes.contains(node_id) &&

@@ -2,9 +2,13 @@
 #pragma once
 
 #include "base/clock.h"
+#include "config/node_config.h"
 #include "etcd/client/etcd_client.h"
 
 namespace dfamin {
+
+/// A voter is replaced by adding its successor first.
+inline constexpr std::size_t kMaxEtcdMemberCount = kMaxVoterCount + 1;
 
 struct EtcdMember {
   std::uint64_t id = 0;

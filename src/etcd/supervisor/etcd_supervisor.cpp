@@ -173,8 +173,11 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
 void EtcdSupervisor::join_cluster() {
   leave_cluster();
   next_check_time_ = Clock::now() + kCheckInterval;
+  if (list_members(context_.etcd).size() >= kMaxEtcdMemberCount)
+    return log_wait_reason("the coordinator first removes a voter");
   const std::vector<EtcdMember> members =
       add_learner(context_.etcd, context_.config.address.get_etcd_peer_url());
+  if (members.size() > kMaxEtcdMemberCount) return leave_cluster();  // Another node has joined since.
   member_.start_as_learner(members, context_.etcd.get_generation());
   policy_.record_learner_start();
   record_member_list(members);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "etcd/client/etcd_gateway.h"
+#include "job/publication/write_barrier.h"
 #include "net/rpc.h"
 
 namespace dfamin {
@@ -56,6 +57,7 @@ PublicationResult request_publication(Transport& transport, Membership& membersh
 PublicationResult PublicationClient::await_publication(PublicationDemand demand) {
   const PublicationResult result = request_publication(node_.transport, node_.membership, std::move(demand));
   read_revision_ = result.read_revision;
+  if (write_barrier_ != nullptr) write_barrier_->record_publication(result.generation.counter);
   return result;
 }
 

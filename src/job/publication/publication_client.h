@@ -29,10 +29,14 @@ struct PublicationDemand {
 /// node's client uses. Outlasts a brief failure or an election. Throws UnavailableError.
 PublicationResult request_publication(Transport& transport, Membership& membership, PublicationDemand demand);
 
+class WriteBarrier;
+
 /// Thread-safe.
 class PublicationClient {
  public:
-  explicit PublicationClient(const NodeContext& node) : node_(node) {}
+  /// A `write_barrier` is told of each completed publication.
+  explicit PublicationClient(const NodeContext& node, WriteBarrier* write_barrier = nullptr)
+      : node_(node), write_barrier_(write_barrier) {}
 
   /// See request_publication.
   PublicationResult await_publication(PublicationDemand demand);
@@ -45,6 +49,7 @@ class PublicationClient {
 
  private:
   const NodeContext node_;
+  WriteBarrier* const write_barrier_;
   std::atomic<Revision> read_revision_ = 0;  ///< Of a recent result.
 };
 

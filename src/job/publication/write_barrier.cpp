@@ -6,7 +6,7 @@ namespace dfamin {
 /// outage the error is repeated at once, until the view changes or the node's store learns of a publication.
 void WriteBarrier::await_recent_publication() {
   const Clock::time_point now = Clock::now();
-  if (now < expiry_time_.load()) return;
+  if (now - timeout_ < publication_time_.load()) return;
   const Revision revision = membership_.get_view()->revision;
   if (const std::lock_guard lock(mutex_); now < retry_time_ && revision == error_revision_)
     throw UnavailableError(error_);
@@ -19,12 +19,12 @@ void WriteBarrier::await_recent_publication() {
     if (now >= start_time_ + timeout_) retry_time_ = Clock::now() + timeout_;
     throw;
   }
-  expiry_time_ = Clock::now() + timeout_;
+  publication_time_ = Clock::now();
 }
 
 void WriteBarrier::record_publication(std::int64_t generation_counter) {
   if (generation_counter == get_generation_counter(membership_.get_view()->revision))
-    expiry_time_ = Clock::now() + timeout_;
+    publication_time_ = Clock::now();
 }
 
 }  // namespace dfamin

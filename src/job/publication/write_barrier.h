@@ -15,7 +15,14 @@ namespace dfamin {
 class WriteBarrier {
  public:
   WriteBarrier(const NodeConfig& config, Transport& transport, Membership& membership)
-      : timeout_(get_replacement_delay(config)), transport_(transport), membership_(membership) {}
+      : timeout_(get_replacement_delay(config)),
+        quorum_timeout_(2 * config.failure_timeout),
+        transport_(transport),
+        membership_(membership) {}
+
+  /// Whether a publication has completed since the services started, and within two failure timeouts, which
+  /// outlast the replacement of a coordinator. Otherwise this node's requests probably fail. Does not block.
+  bool has_member_quorum() const { return Clock::now() - quorum_timeout_ < publication_time_.load(); }
 
   /// Throws UnavailableError if no publication has completed recently, and a further one fails.
   void await_recent_publication();
@@ -25,9 +32,10 @@ class WriteBarrier {
 
  private:
   const Clock::duration timeout_;
+  const Clock::duration quorum_timeout_;
   Transport& transport_;
   Membership& membership_;
-  std::atomic<Clock::time_point> expiry_time_{};
+  std::atomic<Clock::time_point> publication_time_ = Clock::time_point::min();
   const Clock::time_point start_time_ = Clock::now();
   std::mutex mutex_;  // Guards the members below, which describe the latest failure in a long outage.
   std::string error_;

@@ -11,6 +11,7 @@ namespace dfamin {
 namespace {
 
 constexpr double kJoinPauseSeconds = 2;
+constexpr std::size_t kMinHealthyPerRegisteringNode = 10;
 
 constexpr std::string_view kPreemptionCausePrefix = "interrupted by job";
 
@@ -116,9 +117,12 @@ StartupState advance_startup(StartupState state, const ClusterView& view, double
   if (state.has_started) return state;
   const std::size_t healthy_count = view.get_healthy_node_ids().size();
   if (healthy_count == 0 || healthy_count > state.peak_healthy_node_count) state.last_join_time = now;
-  return {
-      std::max(state.peak_healthy_node_count, healthy_count), state.last_join_time,
-      healthy_count > 0 && (view.are_all_nodes_alive() || now > state.last_join_time + kJoinPauseSeconds)};
+  // A few registering nodes may have failed since the rebuild, and a job can grow onto them later.
+  const bool have_joins_ended =
+      now > state.last_join_time + kJoinPauseSeconds &&
+      view.count_registering_nodes() * kMinHealthyPerRegisteringNode <= healthy_count;
+  return {std::max(state.peak_healthy_node_count, healthy_count), state.last_join_time,
+          healthy_count > 0 && (view.are_all_nodes_alive() || have_joins_ended)};
 }
 
 RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now,
@@ -365,6 +369,8 @@ std::optional<JobRecord> stall_for_memory(const Job& job, const std::string& int
 }
 
 std::string describe_missing_memory(const JobRecord& job, const ClusterView& view) {
+  if (view.count_registering_nodes() > 0 && !exceeds_cluster_memory(job, view))
+    return "waiting for nodes that register with the rebuilt etcd";
   const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
   if (exceeds_cluster_memory(job, view) && job.memory.required_bytes > 0) {
     return truncate_message(

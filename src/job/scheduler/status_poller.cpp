@@ -16,7 +16,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kSampleInterval = 2s;
-constexpr auto kStatusTimeout = 1s;
+constexpr std::chrono::milliseconds kMinStatusTimeout = 1s;
+/// The first poll of a node takes a TLS handshake with each other one.
+constexpr auto kStatusTimeoutPerNode = 5ms;
 constexpr auto kCacheTimePerNode = 10ms;
 constexpr auto kPollPausePerNode = 1ms;
 
@@ -74,8 +76,10 @@ std::map<NodeId, NodeStatus> StatusPoller::fetch_fresh_statuses(const ClusterVie
 
 void StatusPoller::poll_nodes(const ClusterView& view) {
   poll_start_time_ = Clock::now();
-  statuses_ = call_peers<NodeStatus>(node_.transport, view.get_healthy_node_ids(), kNodeStatusMethod, {},
-                                     kStatusTimeout);
+  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  statuses_ =
+      call_peers<NodeStatus>(node_.transport, node_ids, kNodeStatusMethod, {},
+                             std::max(kMinStatusTimeout, kStatusTimeoutPerNode * std::ssize(node_ids)));
   poll_end_time_ = Clock::now();
 }
 

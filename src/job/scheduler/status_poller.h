@@ -32,8 +32,8 @@ class StatusPoller {
   /// Sets the `token_digest` of the local status.
   void set_tokens(const AccessTokens& tokens);
 
-  /// Of the healthy nodes that answer within a second. Cached for 10 ms per node, which bounds the calls per
-  /// second.
+  /// Of the healthy nodes that answer within a second, or 5 ms per node. Cached for 10 ms per node, which
+  /// bounds the calls per second.
   std::map<NodeId, NodeStatus> fetch_statuses(const ClusterView& view);
   /// Likewise, but from a poll that starts after this call. Concurrent calls share a poll, and polls are 1 ms
   /// per node apart.

@@ -59,6 +59,28 @@ def test_nodes_that_cannot_start_etcd_leave_the_rebuild_to_a_later_one(tmp_path)
         wait_until(lambda: cluster.get_job_code("job", 0) == 404)
 
 
+def test_member_that_has_yet_to_register_after_a_rebuild_is_not_down(tmp_path):
+    barrier_file = tmp_path / "barrier"
+    with MachineCluster(tmp_path, 5) as cluster:
+        cluster.wrap_etcd(range(5), f"""case "$*" in *etcd-import* | --version) ;;
+            *) while [ -e "{barrier_file}" ]; do sleep 0.1; done; esac; exec etcd "$@\"""")
+        cluster.start_all()
+        destroy_etcd(cluster)
+        cluster.postpone_rebuilds()  # The registrations then get two minutes.
+        barrier_file.touch()
+        cluster.start_processes(range(4))
+        wait_until(cluster.count_rebuilds)
+        paused_id = 2 if "event=rebuild_finished" in cluster.read_log(3) else 3
+        cluster.processes[paused_id].send_signal(signal.SIGSTOP)
+        barrier_file.unlink()
+        status = wait_until(lambda: (status := cluster.get_status()).get("connected") and status)
+        states = [node["state"] for node in status["nodes"]]
+        assert states[paused_id] == "joining" and states.index("down") == 4
+        assert wait_until(lambda: cluster.read_metrics().get("dfamin_down_nodes")) == 1
+        cluster.processes[paused_id].send_signal(signal.SIGCONT)
+        wait_until(lambda: "event=registrations_ended healthy_node_count=4" in cluster.read_log(0))
+
+
 def test_etcd_that_has_lost_revisions_is_replaced(tmp_path, small_input):
     with MachineCluster(tmp_path, 1) as cluster:
         cluster.start_all()

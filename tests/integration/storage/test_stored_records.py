@@ -232,6 +232,16 @@ def test_coordinator_resigns_if_live_members_do_not_answer_it(tmp_path):
 
 
 @pytest.mark.compute_bound
+def assert_health_checks_fail(cluster, node_ids):
+    cluster.run_operator("wait", "--min-nodes", len(node_ids), "--timeout", 1, exit_code=1)
+    for node_id in node_ids:
+        wait_until(lambda: cluster.send_request("GET", "/healthz", node_id=node_id).status == 503)
+        assert cluster.read_metrics(node_id)["dfamin_connected"] == 0
+    assert "at least 1 of them" in cluster.wait_for_problem("Silent nodes")
+    status = cluster.run_json("cluster", "status", exit_code=1)
+    assert not status["connected"] and "cluster remove" not in str(status["problems"])
+
+
 def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, small_input):
     with MachineCluster(tmp_path, 11) as cluster:
         cluster.start_all()
@@ -259,6 +269,7 @@ def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, 
             assert "records cannot be stored" in cluster.wait_for_problem("only 5 of 11 members")
             names = ("job", "complete", "kept", "other")
             assert {cluster.get_job_code(name, voters[1]) for name in names} == {503}
+            assert_health_checks_fail(cluster, voters)
             # Only the first has reached etcd: a node writes nothing without a recent publication.
             assert cluster.send_request("DELETE", "/v1/jobs/job", node_id=voters[0]).status == 503
         time.sleep(3)  # Three periodic publications.

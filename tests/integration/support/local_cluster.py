@@ -121,9 +121,9 @@ class LocalCluster(CommandRunner):
         host, port = self.get_address(node_id)
         return http.client.HTTPSConnection(host, port, context=context, timeout=TIMEOUT_SECONDS)
 
-    def read_metrics(self):
-        """Returns the samples of node 0 by name, labels included."""
-        lines = self.send_request("GET", "/metrics").body.decode().splitlines()
+    def read_metrics(self, node_id=0):
+        """Returns the samples of the node by name, labels included."""
+        lines = self.send_request("GET", "/metrics", node_id=node_id).body.decode().splitlines()
         return {name: float(value) for name, value in (line.split() for line in lines if line[0] != "#")}
 
     def send_request(self, method, target, body=None, headers=(), node_id=0):
