@@ -85,14 +85,15 @@ bool MarkedRecordLog::inspect_marker(StoreContent& content) {
     witness_.begin_store(content, /*is_replaced=*/true);
     return false;
   }
-  witness_.begin_store(content, /*is_replaced=*/false);
   state.disk = recorded->value("disk", DiskState::kIntact);
   if (no_disk_rollback_ || witnessed_disk == DiskState::kIntact) {
     state.admitting_generation = recorded->value("admitting_generation", Generation{});
+    if (witnessed_disk == DiskState::kIntact) state.disk = std::min(state.disk, witness_.get_recorded_disk());
   } else {
     state.disk = std::min(state.disk, DiskState::kRebooted);
   }
   if (no_disk_rollback_ && state.disk == DiskState::kRebooted) state.disk = DiskState::kIntact;
+  witness_.begin_store(content, /*is_replaced=*/false);
   return !has_same_identity || !was_witnessed;
 }
 

@@ -3,7 +3,7 @@
 //
 // A store has a random ID. The formation record beside node.toml has that of the last store that confirmed
 // records. So has a file in /dev/shm, which lasts until the next boot, and also identifies the content that
-// was last saved.
+// this store last saved. A store that confirms nothing leaves both alone, and so cannot vouch for itself.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -23,13 +23,17 @@ class StoreWitness {
   /// later.
   DiskState inspect_store(const StoreContent& content, bool is_same_boot, bool was_witnessed) const;
 
+  /// The state of the disk when the store last confirmed records. Requires that inspect_store finds it
+  /// intact.
+  DiskState get_recorded_disk() const { return fields_.value("disk", DiskState::kIntact); }
+
   /// Requires a call before record_save. `is_replaced` gives the store a new ID.
   void begin_store(const StoreContent& content, bool is_replaced);
   /// Calls `save`, which makes `content` durable or throws.
   void record_save(const StoreContent& content, const std::function<void()>& save);
 
  private:
-  void write_fingerprints(const nlohmann::json& fingerprints);
+  void write_memory_file(const nlohmann::json& fingerprints, DiskState disk);
 
   const NodeConfig config_;
   const std::filesystem::path memory_file_;
@@ -39,6 +43,7 @@ class StoreWitness {
   std::uint64_t store_id_;  ///< That of `id_file_`, or 0.
   bool has_recorded_store_id_ = false;
   nlohmann::json saved_fingerprint_;
+  DiskState saved_disk_ = DiskState::kIntact;
 };
 
 }  // namespace dfamin

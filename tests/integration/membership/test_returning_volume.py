@@ -1,7 +1,12 @@
 """A volume with both the data and the runtime directory returns in an earlier state, without a reboot."""
 
+import json
+import os
 import shutil
 import signal
+import subprocess
+import time
+from pathlib import Path
 
 import pytest
 from support.job_steps import assert_downloads, complete_job
@@ -9,6 +14,11 @@ from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster, edit_state_file
 
 STORE_FILES = ("data/records/log", "run/records-seal.json")
+NEW_CONTAINER_PREFIX = ("unshare", "--map-root-user", "--mount", "sh", "-c",
+                        'mount -t tmpfs none /dev/shm && exec "$@"', "sh")
+needs_container = pytest.mark.skipif(
+    subprocess.run([*NEW_CONTAINER_PREFIX, "stat", "--format=%W", "/dev/shm"], capture_output=True).stdout
+    in (b"", b"0\n"), reason="needs mount namespaces, and the birth times of tmpfs")
 MARKER_KEYS_OF_0_5_0 = {"version", "identity", "stop", "boot_id", "revision", "promise", "disk",
                         "admitting_generation"}
 
@@ -19,6 +29,18 @@ def move_volume(source, destination):
     for name in ("data", "run"):
         shutil.rmtree(destination / name, ignore_errors=True)
         (source / name).rename(destination / name)
+
+
+def find_witness(machine):
+    [formation_record] = machine.glob("formed-*.json")
+    paths = Path("/dev/shm").glob(f"dfamin-{formation_record.stem.removeprefix('formed-')}-*.json")
+    return next(path for path in paths if Path(json.loads(path.read_text())["config_file"]).parent == machine)
+
+
+def downgrade_marker(machine):
+    with edit_state_file(machine / "run/records-seal.json") as marker:
+        for key in marker.keys() - MARKER_KEYS_OF_0_5_0:
+            del marker[key]
 
 
 @pytest.mark.parametrize("fault", ["late_mount", "snapshot", "snapshot_of_an_earlier_store"])
@@ -53,6 +75,53 @@ def test_outdated_volume_counts_in_no_majority(tmp_path, small_input, fault):
         assert_downloads(cluster, "job", digest)
 
 
+@pytest.mark.parametrize("fault", [
+    "second_start", "marker_of_0_5_0",
+    pytest.param("marker_of_0_5_0_in_new_container", marks=needs_container)])
+def test_snapshot_counts_in_no_majority_without_direct_evidence(tmp_path, small_input, fault):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        machine, saved = cluster.get_machine(1), tmp_path / "volume"
+        cluster.stop_processes([1], signal.SIGTERM)
+        shutil.copytree(machine, saved)
+        cluster.start_all()
+        cluster.stop_processes([2])
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.stop_processes([0, 1])
+        for path in STORE_FILES:
+            shutil.copyfile(saved / path, machine / path)
+        if fault == "second_start":
+            find_witness(machine).unlink()
+            cluster.start_processes([1])
+            wait_until(lambda: cluster.get_job_code("job", 1))
+            cluster.stop_processes([1])
+        else:
+            downgrade_marker(machine)
+        is_in_container = fault.endswith("container")
+        if is_in_container:
+            time.sleep(0.05)  # The times of files advance in ticks of up to 10 ms.
+        cluster.start_processes([1], NEW_CONTAINER_PREFIX if is_in_container else ())
+        cluster.start_processes([2])
+        wait_until(lambda: cluster.get_job_code("job", 1) and cluster.get_job_code("job", 2))
+        assert "--accept-data-loss" in cluster.run_operator("recover", exit_code=1).stderr
+        assert cluster.get_job_code("job", 1) == 503
+        cluster.start_all()
+        assert_downloads(cluster, "job", digest)
+
+
+def test_witness_of_a_deleted_node_is_deleted_after_a_day(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.stop_processes(range(3))
+        witnesses = [find_witness(cluster.get_machine(node_id)) for node_id in range(3)]
+        for node_id in (1, 2):
+            os.utime(witnesses[node_id], (0, 0))
+        shutil.rmtree(cluster.get_machine(2))
+        cluster.start_processes([0])
+        wait_until(lambda: cluster.get_job_code("job", 0))
+        assert [path.exists() for path in witnesses] == [True, True, False]
+
+
 def test_marker_of_an_earlier_release_is_no_rollback(tmp_path, small_input):
     """Release 0.5.0 writes such a marker on standby, and a full disk keeps it after the upgrade."""
     with MachineCluster(tmp_path, 3) as cluster:
@@ -60,9 +129,7 @@ def test_marker_of_an_earlier_release_is_no_rollback(tmp_path, small_input):
         _, digest = complete_job(cluster, "job", small_input)
         cluster.start_all()
         cluster.stop_processes(range(3))
-        with edit_state_file(cluster.get_machine(1) / "run/records-seal.json") as marker:
-            for key in marker.keys() - MARKER_KEYS_OF_0_5_0:
-                del marker[key]
+        downgrade_marker(cluster.get_machine(1))
         cluster.start_processes([0, 1])
         wait_until(lambda: cluster.get_job_code("job", 1))
         assert (cluster.get_machine(1) / "run/seal.json").exists()
