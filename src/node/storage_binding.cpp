@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cluster/membership/outage_timers.h"
+#include "etcd/supervisor/etcd_command.h"
 #include "job/publication/publication_client.h"
 #include "job/publication/stored_job_keys.h"
 
@@ -12,6 +13,8 @@ namespace {
 /// The version while etcd has another log than the published one. No swap succeeds from it.
 constexpr std::int64_t kUnpublishedVersion = -1;
 constexpr std::chrono::milliseconds kPollInterval{10};
+/// The publication and the import of a log take larger requests than its own write.
+constexpr std::size_t kMaxPlacementLogBytes = kMaxRequestBytes - (std::size_t{64} << 10);
 
 }  // namespace
 
@@ -26,6 +29,7 @@ PlacementRegister::Snapshot EtcdPlacementRegister::load_value() {
 }
 
 bool EtcdPlacementRegister::compare_and_swap(std::int64_t expected_version, const std::string& value) {
+  if (value.size() > kMaxPlacementLogBytes) throw UnavailableError("it is full");
   write_barrier_.await_recent_publication();
   if (expected_version == kUnpublishedVersion ||
       !membership_.get_etcd()

@@ -1,5 +1,8 @@
 #include "job/publication/write_barrier.h"
 
+#include "etcd/supervisor/etcd_command.h"
+#include "job/publication/stored_job_keys.h"
+#include "node/storage_binding.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {
@@ -19,6 +22,21 @@ TEST_F(WriteBarrierTest, IsNotOpenedByThePublicationOfAnotherGeneration) {
   EXPECT_THROW(barrier.await_recent_publication(), UnavailableError);
   barrier.record_publication(/*generation_counter=*/0);
   EXPECT_NO_THROW(barrier.await_recent_publication());
+}
+
+/// After a rebuild, the announcement of such a log would exceed the limit, and no node could read any data.
+TEST_F(WriteBarrierTest, PlacementLogStaysBelowTheLimitOfARequest) {
+  create_cluster(1);
+  const NodeConfig config = get_config(0);
+  const File lock = lock_node_directories(config);
+  Transport transport(make_transport_options(config));
+  Membership membership(config, transport);
+  ASSERT_TRUE(wait_until([&] { return membership.is_connected(); }));
+  WriteBarrier barrier(config, transport, membership);
+  barrier.record_publication(/*generation_counter=*/0);
+  EtcdPlacementRegister placement(membership, barrier);
+  EXPECT_THROW(placement.compare_and_swap(0, std::string(kMaxRequestBytes - 1000, 'x')), UnavailableError);
+  EXPECT_FALSE(membership.get_etcd().get_key(kPlacementKey));
 }
 
 }  // namespace

@@ -91,9 +91,7 @@ std::vector<std::string> make_etcd_command(const EtcdProgram& program, const Nod
       "--max-wals=2",
       fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
       fmt::format("--max-txn-ops={}", 2 * kMaxTransactionOperations),
-      // Releases up to 0.5.0 may have filled kMaxTransactionBytes with the placement log, which an upgrade
-      // extends.
-      fmt::format("--max-request-bytes={}", kMaxTransactionBytes / 3 * 4),
+      fmt::format("--max-request-bytes={}", kMaxRequestBytes),
       "--logger=zap",
       "--log-level=error",
   };

@@ -6,6 +6,10 @@
 
 namespace dfamin {
 
+/// Releases up to 0.5.0 may have filled kMaxTransactionBytes with the placement log, which an upgrade
+/// extends.
+inline constexpr std::size_t kMaxRequestBytes = std::size_t{2} << 20;
+
 /// Of the random value that determines the IDs of a new etcd.
 inline constexpr std::size_t kClusterTokenBytes = 16;
 
