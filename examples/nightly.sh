@@ -11,7 +11,7 @@
 #   start-COMMAND    The number of a command that has yet to read the tables of its input.
 #   run-DIGEST-JOB   The record of a run. Its last line is "NUMBER JOB_NAME CREATED_ID [COMMAND]", with the ID
 #                    of the job that the run has created, or 0, and the command whose download has ended.
-#                    If the input is invalid, DIGEST ends with a hash of the table files that the run was given.
+#                    If the input is invalid, DIGEST ends with x and a hash of the table files of the run.
 #                    Only a live attempt holds its lock (descriptor 7), and only a success removes it.
 #   published        Its last line is "NUMBER [FULL_DIGEST]", of the last download that began, which holds
 #                    its lock (descriptor 9).
@@ -36,7 +36,8 @@ is_stream() {
 
 hash_text() { sha256sum | cut -c -16; }
 
-# Sets digest (16 digits, or 32 once the tables are known), row_digest (16), table_file_hash and command_hash.
+# Sets digest (16 digits, or 32 once the tables are known), row_digest (16), invalid_table, table_file_hash
+# and command_hash.
 parse_arguments() {
   [ $# -eq 4 ] || { [ $# -eq 3 ] && [ "$1" != --uploaded ]; } || exit_with_error 2 "$usage"
   input=$1 output=$3 given_job=${4:-}
@@ -46,10 +47,12 @@ parse_arguments() {
     exit_with_error 2 "DIGEST is \"$2\", expected 16 or 32 hexadecimal digits"
   case $given_job in *[!A-Za-z0-9._-]*) exit_with_error 2 "JOB \"$given_job\" is not a job name" ;; esac
   if [ -z "${output##*/}" ] || is_stream "$output"; then exit_with_error 2 "OUTPUT \"$output\" is not a file"; fi
+  invalid_table='' table_file_hash=none
   for table in "${NIGHTLY_LABEL_TABLE:-}" "${NIGHTLY_BYTE_CLASSES:-}"; do
-    [ -z "$table" ] || [ -f "$table" ] || exit_with_error 2 "the table \"$table\" is not a regular file"
+    [ -z "$table" ] || [ -f "$table" ] || invalid_table=$table
   done
-  table_file_hash=$(cat -- "${NIGHTLY_LABEL_TABLE:-/dev/null}" "${NIGHTLY_BYTE_CLASSES:-/dev/null}" | hash_text)
+  [ -n "$invalid_table" ] ||
+    table_file_hash=$(cat -- "${NIGHTLY_LABEL_TABLE:-/dev/null}" "${NIGHTLY_BYTE_CLASSES:-/dev/null}" | hash_text)
   command_hash=$(printf '%s\n' "$input" "$digest" "$given_job" "${NIGHTLY_JOB_ID:-}" "$table_file_hash" | hash_text)
   job_key=${given_job#nightly-????-??-??-"$digest"} # Empty for the default name of any day.
   timeout_seconds=${NIGHTLY_TIMEOUT_SECONDS:-21600}
@@ -100,6 +103,13 @@ unlock_state() { exec 8>&-; }
 # Prints the last line of the file $1, or nothing if it is absent.
 read_last_line() { [ ! -e "$1" ] || tail -n 1 "$1"; }
 
+read_published_run() {
+  read -r published_number published_digest <<END
+$(read_last_line "$state_directory/published")
+END
+  published_number=${published_number:-0}
+}
+
 append_line() {
   echo "$2" >>"$1"
   sync "$1" "$state_directory"
@@ -122,6 +132,8 @@ draw_number() {
 
 # Extends digest by the table digest of INPUT, because a corrected rule may change nothing but a table.
 identify_input() {
+  is_input_invalid=true
+  [ -z "$invalid_table" ] || return 0
   is_input_invalid=false
   if [ "$input" = --uploaded ] || is_stream "$input"; then return 0; fi
   exit_code=0
@@ -136,6 +148,13 @@ identify_input() {
 # The timeout outlasts the short commands of a killed attempt.
 is_record_locked() { ! flock --timeout 2 "$1" true; }
 
+# Whether a run with other rows, which began after that of the record $1, has begun to download.
+is_record_superseded() {
+  line=$(read_last_line "$1")
+  read_published_run
+  [ "$published_number" -gt "${line%% *}" ] && [ "${published_digest#"$row_digest"}" = "$published_digest" ]
+}
+
 # Sets resumed_file to the latest record of this run, or to nothing, and reads it. A digest of 16 digits, in
 # the command or in the record, stands for any tables.
 resume_record() {
@@ -144,7 +163,11 @@ resume_record() {
     file_digest=${file##*/run-}
     file_digest=${file_digest%%-*}
     if [ ! -s "$file" ] || [ "${file##*/}" != "run-$file_digest-$job_key" ]; then continue; fi
-    case $file_digest in "$row_digest" | "$digest"* | "$row_digest$table_file_hash") ;; *) continue ;; esac
+    case $file_digest in
+      "$row_digest" | "$digest"* | "${row_digest}x$table_file_hash") ;;
+      "$row_digest"x*) is_record_superseded "$file" || continue ;; # Otherwise a corrected table is another run.
+      *) continue ;;
+    esac
     if is_record_locked "$file"; then
       rm -f "$start_file"
       exit_with_error 1 "the same command is still running"
@@ -169,7 +192,7 @@ open_record() {
   resume_record
   if [ -z "$table_digest" ]; then
     if $is_input_invalid && [ -n "${NIGHTLY_LABEL_TABLE:-}${NIGHTLY_BYTE_CLASSES:-}" ]; then
-      record_file=$state_directory/run-$digest$table_file_hash-$job_key # A corrected table is another run.
+      record_file=$state_directory/run-${digest}x$table_file_hash-$job_key
     fi
     record_file=${resumed_file:-$record_file}
   elif [ "${resumed_file:-$record_file}" != "$record_file" ]; then
@@ -196,10 +219,8 @@ exit_as_superseded() {
 
 # Exits if a later run has begun to download another input. Sets published_number.
 require_no_later_result() {
-  read -r published_number published_digest <<END
-$(read_last_line "$state_directory/published")
-END
-  [ "${published_number:=0}" -gt "$number" ] || return 0
+  read_published_run
+  [ "$published_number" -gt "$number" ] || return 0
   case $published_digest in "$digest"*) ;; *) exit_as_superseded "$output" ;; esac
 }
 
@@ -386,6 +407,7 @@ parse_arguments "$@"
 draw_number
 identify_input
 open_record
+[ -z "$invalid_table" ] || exit_with_error 2 "the table \"$invalid_table\" is not a regular file"
 if [ "$input" = --uploaded ]; then
   wait_for_parts
   submit_job

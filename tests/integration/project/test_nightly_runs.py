@@ -315,6 +315,21 @@ def test_correction_of_an_invalid_table_is_a_new_run(cluster, job_name, digests,
     assert [run_with_classes("0.dfa", "97,0"), run_nightly(cluster, "1.dfa", *other_arguments)] == exit_codes
 
 
+@pytest.mark.parametrize("first_table", [None, "97,"], ids=["missing", "truncated"])
+@pytest.mark.parametrize("digest_kind", ["digest", "full_digest"])
+def test_run_with_a_refused_table_replaces_no_later_result(cluster, job_name, digests, first_table,
+                                                           digest_kind):
+    table = write_text(Path("classes.csv"), "97,0\n")
+    digest = cluster.run_json("info", "0.dfa", "--byte-classes", table)[digest_kind]
+    arguments = ["0.dfa", digest, "out.dfa", job_name]
+    write_text(table, first_table) if first_table else table.unlink()
+    assert run_nightly(cluster, *arguments, NIGHTLY_BYTE_CLASSES=table) == 2
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", f"{job_name}-later") == 0
+    later_result = Path("out.dfa").read_bytes()
+    assert run_nightly(cluster, *arguments, NIGHTLY_BYTE_CLASSES=write_text(table, "97,0\n")) == 1
+    assert Path("out.dfa").read_bytes() == later_result
+
+
 def test_repetition_after_a_kill_of_the_script_alone_publishes(cluster, job_name, digests):
     arguments = ["0.dfa", digests[0], "out.dfa", job_name]
     search_path = install_proxy('[ "$1" != submit ] || { touch paused; exec sleep 1000; }')
