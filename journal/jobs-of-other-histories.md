@@ -41,7 +41,9 @@ A cluster of `cluster up` has no fork, so it is rebuilt only with two voters or 
 | --- | --- |
 | adopt the fork's `complete` | A store that merely lags looks like a fork, and can have an end that was never published, whose result the collector has since freed. It does not help a cancelled or expired job. |
 | **mark the jobs that are unfinished at a rebuild from doubtful disks, and keep their inputs** | Chosen. It needs no knowledge of the other history. |
-| also keep the parts of such an upload when a client deletes or replaces it | After an ordinary power failure, the night's repetition would leave a whole input on the disks until an operator frees it. |
+| **also keep the parts of such an upload when a client deletes or replaces it** | Chosen later. We had refused it because, after an ordinary power failure, the night's repetition leaves a whole input on the disks until an operator frees it. But the alternative loses an accepted job. |
+| let the fork's deletion of an upload delete the accepted job | The client deleted what it was told is an upload, and `create` never replaces a sealed job. |
+| keep those parts for a limited time | The later nodes can stay down for longer. |
 
 A client's deletion of an accepted job frees the fragments, so it now stays in force. The tombstone says so itself: that of an upload must not delete
 a job that the other history has accepted, and an ID of an earlier release may be that of two jobs.
@@ -51,7 +53,6 @@ a job that the other history has accepted, and an ID of an earlier release may b
 ## Left open
 
 - **A fork's outdated answers.** No fix is possible: [its nodes have the same disks and messages as in a run without the growth](bugs/etcd/rollback-before-growth-serves-alone.md).
-  The same holds for a client that deletes or replaces what the fork shows as an upload, while the later nodes have accepted it and have no copy of its input.
 - **Two accepted jobs with one ID** cannot exist at once, because the ID is in the checksums of their fragments. Nothing is lost: the second returns when the first is deleted.
 - **A deletion that a recovery of 0.3.0 took back** in the later voters' databases brings the job back as `lost`. A fork that never had the job lacks it in the same way, so its absence proves nothing.
 - **The logs of a fork and of the later voters** can still merge if the two sides cannot reach each other when both start with the new release, and then meet in the seconds before either has rebuilt etcd. No test reaches that window.

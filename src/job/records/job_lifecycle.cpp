@@ -147,9 +147,11 @@ Job create_job(EtcdClient& etcd, const std::string& name, JobId job_id, const Jo
   }
 }
 
-bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions, bool keeps_fragments) {
+bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions) {
   const JobKeys keys(job.name);
-  keeps_fragments |= job.record.shares_id || (may_share_id(job.record) && !has_uploaded_data(etcd, keys));
+  const bool keeps_fragments = job.record.shares_id ||
+                               (job.record.may_be_forked && job.record.submitted_at == 0) ||
+                               (may_share_id(job.record) && !has_uploaded_data(etcd, keys));
   // A release before 0.5.0 took the ID from the revision, and stored no `hash_key`.
   const bool is_final = job.record.submitted_at > 0 && job.record.hash_key != RowHashKey{};
   Transaction transaction{std::move(conditions), keys.make_deletions()};

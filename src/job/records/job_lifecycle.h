@@ -39,9 +39,9 @@ Job create_job(EtcdClient& etcd, const std::string& name, JobId job_id,
                std::optional<JobId> replaced_job_id = std::nullopt);
 
 /// Replaces all keys of `job` with its tombstone if it exists and `conditions` hold, and returns whether it
-/// did. The tombstone keeps the fragments if another job may need them, and always with `keeps_fragments`.
-bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions = {},
-               bool keeps_fragments = false);
+/// did. The tombstone keeps the fragments if another job may need them, or if another history may have
+/// accepted this upload.
+bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions = {});
 
 /// Returns those of `job_ids` that have neither a record nor a tombstone that deletes their fragments.
 std::set<JobId> find_unrecorded_ids(EtcdClient& etcd, std::set<JobId> job_ids);

@@ -59,7 +59,7 @@ void UploadExpiry::check_upload(const Job& job) {
   // If etcd has lost the job's seal, this restores it, which changes the record.
   publications_.await_publication({{job.name}});
   // Another history may have accepted it.
-  if (erase_job(node_.etcd, job, is_idle, /*keeps_fragments=*/job.record.may_be_forked))
+  if (erase_job(node_.etcd, job, is_idle))
     spdlog::warn("event=upload_expired job={} job_id={}", job.name, job.id);
 }
 

@@ -194,10 +194,11 @@ def test_fork_frees_nothing_that_the_grown_cluster_needs_and_keeps_its_promises(
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
         _, digest = complete_job(cluster, "deleted", small_input)
-        id_options = {name: create_job(cluster, name) for name in ("expired", "sealed")}
+        accepted_names = ("expired", "replaced", "removed")
+        id_options = {name: create_job(cluster, name) for name in (*accepted_names, "sealed")}
         for name, id_option in id_options.items():
             cluster.run("upload", name, small_input, *id_option)
-        with JobPause("completed") as pause, JobPause("expired"):
+        with JobPause("completed") as pause, JobPause("expired"), JobPause("replaced"), JobPause("removed"):
             cluster.run("submit", "completed", small_input, "--workers", 1)
             pause.wait_until_reached(cluster)
             cluster.start_all()
@@ -208,9 +209,10 @@ def test_fork_frees_nothing_that_the_grown_cluster_needs_and_keeps_its_promises(
             old_client_config = cluster.config_file.read_text()
             cluster.start_all()
             cluster.grow_to(5)
-            cluster.run("submit", "expired", *id_options["expired"])
+            for name in accepted_names:
+                cluster.run("submit", name, *id_options[name])
             cluster.stop_processes([0, 1])
-            cluster.run("status", "expired")  # Both later nodes have synced it.
+            cluster.run("jobs")  # Both later nodes have synced them.
             cluster.stop_processes([2, 3, 4])
         for node_id in range(3):
             replace_directory(tmp_path / f"image-{node_id}", cluster.get_machine(node_id))
@@ -218,16 +220,17 @@ def test_fork_frees_nothing_that_the_grown_cluster_needs_and_keeps_its_promises(
         cluster.config_file.write_text(old_client_config)
         cluster.start_processes(range(3))
         cluster.run("wait", "completed")
-        cluster.run("delete", "deleted")
+        for command, name in [("delete", "deleted"), ("delete", "removed"), ("create", "replaced")]:
+            cluster.run(command, name)
         cluster.run("submit", "sealed", "--wait", *id_options["sealed"])
         cluster.stop_processes(range(3), signal.SIGTERM)
         set_upload_expiry(cluster, range(3), 1)
         cluster.start_processes(range(3))
-        wait_until(lambda: "expired" not in list_jobs(cluster))
+        wait_until(lambda: not set(accepted_names) & set(list_jobs(cluster)))
         cluster.config_file.write_text(client_config)
         cluster.start_all()
-        wait_until(lambda: set(list_jobs(cluster)) == {"completed", "expired", "sealed"})
-        for name in ("completed", "expired", "sealed"):
+        wait_until(lambda: set(list_jobs(cluster)) == {"completed", *id_options})
+        for name in ("completed", *id_options):
             cluster.run("wait", name)
             assert_downloads(cluster, name, digest)
 
