@@ -1,6 +1,7 @@
 #include "node/rebuild_service.h"
 
 #include <absl/random/random.h>
+#include <fmt/format.h>
 
 #include <boost/asio/post.hpp>
 
@@ -39,6 +40,17 @@ void set_highest_node_ids(const NodeConfig& config, RecordStore& store, StoreRep
         report.highest_node_id = std::max(report.highest_node_id, parse_node_key(key));
     }
   });
+}
+
+/// The nodes of another version answer no rebuild. They would count as lost, and might continue as a fork.
+void require_no_working_release(const ClusterView& view, const NodeConfig& config) {
+  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  if (view.version == config.program_version || node_ids.empty()) return;
+  throw RebuildRefusedError(
+      fmt::format("the nodes [{}] run the cluster's version {}, and would take no part: finish the upgrade, "
+                  "stop them, or "
+                  "run this command with that version",
+                  fmt::join(node_ids, ", "), view.version));
 }
 
 }  // namespace
@@ -201,6 +213,8 @@ bool RebuildService::is_fulfilled(const RebuildRequest& request) const {
 
 /// Also returns if another rebuild has fulfilled `request`, or the node stops.
 void RebuildService::run_rebuild(const RebuildRequest& request) {
+  if (!request.is_automatic && membership_.is_connected())
+    require_no_working_release(*membership_.get_view(), config_);
   spdlog::info("event=rebuild_started");
   const auto deadline = Clock::now() + request.wait_time;
   absl::BitGen random;
@@ -265,9 +279,10 @@ void RebuildService::run_attempt(const RebuildRequest& request, const RebuildOpt
         !store_.read_content([](const StoreContent& content) { return content.state.is_admitted(); }) ||
         awaits_upgrade_rebuild(*membership_.get_mirror()))
       mark_inherited_jobs(records.jobs);
-    return EtcdImport{{records.members.generation, records.members.changes},
-                      [&](EtcdClient& etcd) { import_records(etcd, records, config_.program_version);
-expect_registrations(etcd, config_, records.confirmed_nodes); }};
+    return EtcdImport{{records.members.generation, records.members.changes}, [&](EtcdClient& etcd) {
+                        import_records(etcd, records, config_.program_version);
+                        expect_registrations(etcd, config_, records.confirmed_nodes);
+                      }};
   });
   spdlog::info("event=rebuild_finished generation={} record_count={} accepted_data_loss={}",
                records.members.generation.counter, records.jobs.size(), records.may_have_lost_records);

@@ -201,6 +201,9 @@ def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path, r
             table = nodes.cluster.run("cluster", "status", exit_code=None).stdout
             assert [row.split()[2] for row in table.splitlines()[1:4]] == [version, release, release]
         assert nodes.cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
+        recovery = nodes.cluster.run("cluster", "recover", "--directory", nodes.cluster.directory,
+                                     "--accept-data-loss", exit_code=1)
+        assert "finish the upgrade" in recovery.stderr
         if release == "0.4.0":
             (tmp_path / "a.shard").write_bytes(encode_shard(Records(1, 0, 1)))
             assert "finish its upgrade" in nodes.cluster.run("upload", "a", "a.shard", exit_code=1).stderr
