@@ -84,8 +84,8 @@ struct PartCheckResult {
   std::vector<PartRange> unreadable_parts;
 };
 
-/// The names of a job's symbols, and its tables (client/job_tables.h). Both fields are opaque to the nodes,
-/// and empty if the job has neither.
+/// The names of a job's symbols, and its tables (job_tables.h). Both fields are
+/// empty if the job has neither.
 struct JobSymbols {
   std::string hash;  ///< Equal for equal names.
   std::string content;

@@ -39,6 +39,12 @@ struct ValidSegment {
   /// Of the permuted pieces. A part has each of its states once if the two have equal sums over its segments.
   RowHash state_hash;
   RowHash position_hash;
+  Label max_label = 0;
+};
+
+struct LabeledState {
+  StateNumber state = 0;
+  Label label = 0;
 };
 
 }  // namespace dfamin

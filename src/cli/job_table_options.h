@@ -2,9 +2,9 @@
 #pragma once
 
 #include "api/input_check.h"
+#include "api/job_tables.h"
 #include "cli/table_options.h"
 #include "client/download.h"
-#include "client/job_tables.h"
 
 namespace dfamin {
 

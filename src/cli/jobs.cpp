@@ -3,11 +3,11 @@
 
 #include <CLI/CLI.hpp>
 
+#include "api/job_tables.h"
 #include "api/status_fields.h"
 #include "automaton/digest.h"
 #include "cli/client_commands.h"
 #include "cli/local_commands.h"
-#include "client/job_tables.h"
 
 namespace dfamin {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <fmt/core.h>
 
+#include "api/job_tables.h"
 #include "automaton/digest.h"
 #include "automaton/output_windows.h"
 #include "automaton/piece_form.h"
 #include "automaton/state_map_writer.h"
 #include "base/program_version.h"
-#include "client/job_tables.h"
 #include "interchange/automaton_writer.h"
 #include "rows/dispatch.h"
 #include "shardfile/stored_mapping.h"

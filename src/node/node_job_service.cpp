@@ -35,7 +35,8 @@ class NodeJobService : public JobService {
         status_poller_(status_poller),
         write_barrier_(write_barrier),
         stores_(node),
-        uploads_(node, status_poller, stores_),
+        labels_(node, stores_),
+        uploads_(node, status_poller, stores_, labels_),
         results_(node, stores_) {}
 
   nlohmann::json create_job(const std::string& name, JobId job_id,
@@ -205,8 +206,12 @@ class NodeJobService : public JobService {
     return results_.read_result(name, job_id, dataset, first_state, end_state, version);
   }
 
-  nlohmann::json get_cluster_status() override { return describe_cluster(node_, status_poller_, lacks_member_quorum()); }
-  std::vector<MetricSample> collect_metrics() override { return collect_node_metrics(node_, lacks_member_quorum()); }
+  nlohmann::json get_cluster_status() override {
+    return describe_cluster(node_, status_poller_, lacks_member_quorum());
+  }
+  std::vector<MetricSample> collect_metrics() override {
+    return collect_node_metrics(node_, lacks_member_quorum());
+  }
   bool is_coordinator() const override { return node_.is_coordinator(); }
 
  private:
@@ -329,6 +334,7 @@ class NodeJobService : public JobService {
   StatusPoller& status_poller_;
   WriteBarrier& write_barrier_;
   RequestStores stores_;
+  LabelChecker labels_;
   UploadService uploads_;
   ResultReader results_;
 };

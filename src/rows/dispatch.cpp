@@ -7,11 +7,10 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-constexpr RowOperations kRowOperations{read_input_segments,    store_parts,
-                                       validate_input_segment, digest_part,
-                                       read_part_pieces,       read_wide_rows,
-                                       list_piece_states,      digest_excluded_rows,
-                                       create_part_writer,     convert_to_legacy_pieces};
+constexpr RowOperations kRowOperations{
+    read_input_segments,  store_parts,        validate_input_segment,  find_unknown_label,
+    digest_part,          read_part_pieces,   read_wide_rows,          list_piece_states,
+    digest_excluded_rows, create_part_writer, convert_to_legacy_pieces};
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
 

@@ -105,6 +105,7 @@ ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const 
     valid.min_state = std::min({valid.min_state, range.first_state, StateNumber{std::ranges::min(states)}});
     valid.max_state =
         std::max({valid.max_state, range.get_end_state() - 1, StateNumber{std::ranges::max(states)}});
+    valid.max_label = std::max(valid.max_label, std::ranges::max(rows.labels));
     std::uint64_t checksum = 0;
     unpack_batches(rows, states, [&](std::span<const StateId> batch_states, std::span<const StateId> table) {
       valid.digest += digest_table(shape, batch_states, table, formula);
@@ -120,6 +121,21 @@ ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const 
   }
   if (summary.piece_count == 0) throw CorruptDataError("segment has no piece");
   return valid;
+}
+
+std::optional<LabeledState> find_unknown_label(ByteSpan content, const Shape& shape,
+                                               const LabelTable& table) {
+  RowSetCodec codec(shape);
+  Label known_label = 0;
+  for (const Piece& piece : parse_segment({.bytes = content})) {
+    const auto& [states, rows, window_count] = codec.decode_piece(piece);
+    for (std::size_t row = 0; row < states.size(); ++row) {
+      const Label label = rows.labels[row];
+      if (label != 0 && std::exchange(known_label, label) != label && table.find_rules(label).empty())
+        return LabeledState{states[row], label};
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "automaton/input_segment.h"
+#include "automaton/label_table.h"
 #include "rows/ids.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -21,5 +23,8 @@ StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const 
 /// included, of an automaton of `shape`. Requires a valid `shape`.
 ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const RowHashKey& key,
                                     DigestFormula formula = DigestFormula::kCurrent);
+
+/// Returns a state of the valid segment `content` whose label is neither 0 nor in `table`.
+std::optional<LabeledState> find_unknown_label(ByteSpan content, const Shape& shape, const LabelTable& table);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -28,6 +28,8 @@ struct PartRecord {
   IdSketch ids;
   std::string result_digest;          ///< FinishOptions::result_digest in hexadecimal, or empty.
   bool is_of_current_client = false;  ///< If not, it may be a .dfz part, although it has no `result_digest`.
+  /// Bounds its labels. It is 0 if the client has checked them against the job's tables.
+  Label max_unchecked_label = std::numeric_limits<Label>::max();
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_state, end_state, piece_count,
@@ -35,7 +37,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRange, segment, offset, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
                                                 is_hashed, digest, hash, members, member_list, run_count,
-                                                extra_patch_count, ids, result_digest, is_of_current_client)
+                                                extra_patch_count, ids, result_digest, is_of_current_client,
+                                                max_unchecked_label)
 
 /// In ascending order, and without their `members`.
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name);

@@ -66,7 +66,8 @@ std::optional<StoredSegment> find_stored_segment(const SegmentReceipt& receipt, 
 }
 
 PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
-  PartRecord stored{.range = part.range, .is_hashed = true, .members = part.members};
+  PartRecord stored{
+      .range = part.range, .is_hashed = true, .members = part.members, .max_unchecked_label = 0};
   RowHash state_hash;
   RowHash position_hash;
   for (const SegmentReceipt& receipt : part.receipts) {
@@ -75,6 +76,7 @@ PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
     stored.patch_count += segment.patch_count;
     stored.run_count += segment.run_count;
     stored.extra_patch_count += segment.extra_patch_count;
+    stored.max_unchecked_label = std::max(stored.max_unchecked_label, static_cast<Label>(segment.max_label));
     stored.checksum += segment.checksum;
     stored.digest += segment.digest;
     stored.hash += segment.hash;

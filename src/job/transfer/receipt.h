@@ -14,10 +14,11 @@ struct StoredSegment {
   std::uint64_t checksum = 0;
   std::uint64_t digest = 0;
   RowHash hash;
-  RowHash state_hash;                   ///< See ValidSegment.
-  RowHash position_hash;                ///< Likewise.
-  std::uint64_t run_count = 0;          ///< See estimate_run_count.
-  std::uint64_t extra_patch_count = 0;  ///< See estimate_extra_patch_count.
+  RowHash state_hash;                                           ///< See ValidSegment.
+  RowHash position_hash;                                        ///< Likewise.
+  std::uint64_t run_count = 0;                                  ///< See estimate_run_count.
+  std::uint64_t extra_patch_count = 0;                          ///< See estimate_extra_patch_count.
+  std::uint64_t max_label = std::numeric_limits<Label>::max();  ///< A token of release 0.5.0 ends before it.
 };
 
 SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const Shape& shape);

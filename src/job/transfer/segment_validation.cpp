@@ -30,7 +30,10 @@ StoredSegment validate_rows(ByteSpan segment, const PartRange& part, std::uint64
           valid.digest,
           valid.hash,
           valid.state_hash,
-          valid.position_hash};
+          valid.position_hash,
+          /*run_count=*/0,
+          /*extra_patch_count=*/0,
+          valid.max_label};
 }
 
 StoredSegment validate_records(ByteSpan segment, const PartRange& part, const RowHashKey& key) {
@@ -44,7 +47,8 @@ StoredSegment validate_records(ByteSpan segment, const PartRange& part, const Ro
           .patch_count = valid.record_count,
           .checksum = valid.checksum,
           .hash = compute_keyed_hash(key, segment),
-          .run_count = valid.entry_count};
+          .run_count = valid.entry_count,
+          .max_label = 0};
 }
 
 }  // namespace

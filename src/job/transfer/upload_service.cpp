@@ -248,6 +248,7 @@ void UploadService::assemble_records(const Job& job, const PartList& parts, cons
   for (const FinishedPart* part : parts) {
     if (records.contains(part->range.first_state)) continue;
     PartRecord& record = records[part->range.first_state] = assemble_part(*part, job.id);
+    if (!options.symbol_hash.empty()) record.max_unchecked_label = 0;
     new_records.push_back(&record);
     std::ranges::transform(record.segments, std::back_inserter(references), &DatasetSegment::segment);
     if (record.segments.size() == 1) continue;
@@ -271,6 +272,19 @@ bool UploadService::needs_upload_probe() const {
          std::ranges::any_of(view->nodes, [](const auto& node) { return node.second.removed; });
 }
 
+void UploadService::check_earlier_parts(const Job& job, const PartList& parts,
+                                        const std::string& symbol_hash) const {
+  if (is_whole_input(parts)) return;
+  std::vector<PartRecord> records = read_part_records(node_.etcd, job.name);
+  std::erase_if(records, [](const PartRecord& record) { return record.max_unchecked_label == 0; });
+  for (PartRecord& record : records) record.member_list = {};  // Only the rows are needed.
+  const std::set<StateNumber> unreadable_parts =
+      find_unreadable_parts(*stores_.open_store(job, Retention::kInput), records);
+  std::erase_if(
+      records, [&](const PartRecord& record) { return unreadable_parts.contains(record.range.first_state); });
+  labels_.require_known_labels(job, records, symbol_hash);
+}
+
 void UploadService::record_parts(Job& job, const PartList& parts, const FinishOptions& options,
                                  bool only_compares, RecordMap& records) const {
   const NewParts selected = select_new_parts(context_, job, parts, options);
@@ -285,6 +299,7 @@ void UploadService::record_parts(Job& job, const PartList& parts, const FinishOp
   if (!options.symbol_hash.empty() && (adds_names || !is_sealed) && needs_upload_probe())
     require_readable_symbols(node_.etcd, *stores_.open_store(job, Retention::kResult), job,
                              options.symbol_hash, options.is_current_client);
+  if (adds_names && !is_sealed) check_earlier_parts(job, parts, options.symbol_hash);
   assemble_records(job, selected.parts, options, records);
   assemble_records(job, selected.replacements, options, records);
   for (const FinishedPart* part : selected.replacements)

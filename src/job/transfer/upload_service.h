@@ -3,14 +3,16 @@
 #include "api/job_service.h"
 #include "job/scheduler/status_poller.h"
 #include "job/transfer/input_comparison.h"
+#include "job/transfer/label_checker.h"
 
 namespace dfamin {
 
 /// The node's side of the upload protocol. JobService has the contracts. Thread-safe.
 class UploadService {
  public:
-  UploadService(const NodeContext& node, StatusPoller& poller, RequestStores& stores)
-      : node_(node), poller_(poller), stores_(stores), coordinator_(node) {}
+  UploadService(const NodeContext& node, StatusPoller& poller, RequestStores& stores,
+                const LabelChecker& labels)
+      : node_(node), poller_(poller), stores_(stores), labels_(labels), coordinator_(node) {}
 
   PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) const;
   UploadSession begin_upload(const std::string& name, const PartRange& part, JobId job_id);
@@ -40,6 +42,9 @@ class UploadService {
                         RecordMap& records) const;
   /// Whether an uploaded segment can be unreadable, although no more disks have failed than are tolerated.
   bool needs_upload_probe() const;
+  /// Checks the tables with `symbol_hash` against the readable stored parts, unless `parts` are the whole
+  /// input.
+  void check_earlier_parts(const Job& job, const PartList& parts, const std::string& symbol_hash) const;
   /// Adds the new ones of `parts`, and the symbol names. `records` are those of earlier attempts.
   void record_parts(Job& job, const PartList& parts, const FinishOptions& options, bool only_compares,
                     RecordMap& records) const;
@@ -47,6 +52,7 @@ class UploadService {
   NodeContext node_;
   StatusPoller& poller_;
   RequestStores& stores_;
+  const LabelChecker& labels_;
   UploadCoordinator coordinator_;
   const UploadContext context_{node_, stores_, coordinator_};
   std::mutex mutex_;                       ///< Guards `hash_keys_`.

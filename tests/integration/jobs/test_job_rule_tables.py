@@ -11,7 +11,7 @@ from support.api_requests import list_first_states, post_json
 from support.cluster_steps import erase_fragments
 from support.earlier_releases import run_old_client
 from support.job_steps import create_job
-from support.known_issues import KnownIssueError, require_promise
+from support.known_issues import expect_failure, require_promise
 from support.local_cluster import LocalCluster
 from support.part_files import encode_part, encode_table, write_parts
 from support.reference_shards import Records, encode_shard
@@ -200,28 +200,29 @@ def test_label_table_is_checked_against_the_parts_of_other_uploads(cluster, job_
     assert list_first_states(cluster, job_name) == [0]
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True)
-def test_label_table_is_checked_against_the_parts_of_earlier_uploads(cluster, job_name, tmp_path):
+@pytest.mark.parametrize("command", ["upload", "submit"])
+def test_label_table_is_checked_against_the_parts_of_earlier_uploads(cluster, job_name, tmp_path, command):
     first, second = write_labeled_parts(tmp_path)
     job = [job_name, *create_job(cluster, job_name)]
     cluster.run("upload", *job, second)
-    process = cluster.run("submit", *job, first, *LABELS, exit_code=None)
-    require_promise(process.returncode == 2, "the job is accepted, although its label table lacks label 2")
+    assert "lacks label 2 of state 1" in cluster.run(command, *job, first, *LABELS, exit_code=2).stderr
+    assert list_first_states(cluster, job_name) == [1]
+    cluster.run("submit", *job, first, "--label-table", write_text(Path("all.csv"), "1,7\n2,8\n"), "--wait")
+    cluster.run("download", job_name, "-o", "result.dfz")
 
 
-def test_result_stays_usable_if_a_later_label_table_lacks_a_label(cluster, job_name, tmp_path):
-    first, second = write_labeled_parts(tmp_path)
+def test_nodes_share_the_check_of_a_sparse_label_table(cluster, job_name, tmp_path):
+    labels = [10, 20, 30, 40, 50]
+    last, *parts = write_parts(tmp_path, [encode_part(b"DFATABLE", [label, 0], 6, state, row_count=1)
+                                          for state, label in enumerate([0, *labels])])
     job = [job_name, *create_job(cluster, job_name)]
-    for arguments in ([second], [first, *LABELS], [second]):
-        cluster.run("upload", *job, *arguments)
-    cluster.run("submit", *job, "--wait")
-    assert "lacks label 2" in cluster.run("download", *job, "-o", "result.dfz", exit_code=2).stderr
-    cluster.run("download", *job, "-o", "result.dfa")
-    cluster.run("convert", "result.dfa", "-o", "result.dfz",
-                "--label-table", write_text(Path("all.csv"), "1,7\n2,8\n"),
-                "--byte-classes", write_text(Path("a.csv"), "97,0\n"))
-    report = cluster.run_json("run", "result.dfz", write_text(Path("payload"), "a"))
-    assert report["payloads"][0]["rule_ids"] == [7, 8]
+    for part in parts:
+        cluster.run("upload", *job, part)  # Each is one segment.
+    for missing_label in [*labels, None]:
+        rows = "".join(f"{label},7\n" for label in labels if label != missing_label)
+        process = cluster.run("submit", *job, last, "--label-table", write_text(Path("table.csv"), rows),
+                              exit_code=2 if missing_label else 0)
+        assert not missing_label or f"lacks label {missing_label} of" in process.stderr
 
 
 @pytest.mark.parametrize(("upload", "tables"), [(["input.dfa", *CLASSES], CLASSES),
@@ -384,6 +385,16 @@ def test_dfz_part_of_release_0_5_0_must_belong_to_the_result_of_the_others(clust
         cluster.run("upload", *job, "1-0.dfz")
         process = run_old_client(cluster, "submit", *job, "--wait", exit_code=exit_code, release="0.5.0")
         assert ("different results" in process.stderr) == (exit_code == 2)
+
+
+@expect_failure()
+def test_dfz_parts_of_two_clients_of_release_0_5_0_do_not_mix(cluster, job_name):
+    write_dfz_parts(cluster, job_name, "download")
+    job = [job_name, *create_job(cluster, job_name)]
+    commands = [["upload", *job, "1-0.dfz"], ["upload", *job, "2-1.dfz"], ["submit", *job]]
+    exit_codes = [run_old_client(cluster, *command, exit_code=None, release="0.5.0").returncode
+                  for command in commands]
+    require_promise(2 in exit_codes, "a job of the halves of two results is accepted")
 
 
 @pytest.mark.parametrize("highest_number", [126, 256])

@@ -19,13 +19,13 @@ def find_release_binary(release: str) -> Path | None:
     return binary if binary.exists() else None
 
 
-def run_old_client(cluster: LocalCluster, *arguments: object, exit_code: int = 0,
+def run_old_client(cluster: LocalCluster, *arguments: object, exit_code: int | None = 0,
                    release: str = "0.4.0") -> subprocess.CompletedProcess[str]:
     """Skips the test if the program of `release` is missing."""
     binary = find_release_binary(release) or pytest.skip(MISSING_BINARY_MESSAGE)
     process = subprocess.run([binary, *map(str, arguments)], env=cluster.environment, text=True,
                              capture_output=True, timeout=TIMEOUT_SECONDS)
-    assert process.returncode == exit_code, process.stderr
+    assert exit_code in (None, process.returncode), process.stderr
     return process
 
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "api/upload_types.h"
-#include "interchange/rule_tables.h"
+#include "automaton/rule_tables.h"
 
 namespace dfamin {
 

@@ -1,6 +1,6 @@
 // The content is the Base64 of kJobTablesMagic and a zstd frame. The frame has the content of the names, and
 // then the bytes that the hash covers.
-#include "client/job_tables.h"
+#include "api/job_tables.h"
 
 #include <fmt/format.h>
 
