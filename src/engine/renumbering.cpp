@@ -12,24 +12,6 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-/// Stores the internal result, which is needed only until the job ends.
-class ScratchRetentionStore final : public SegmentStore {
- public:
-  explicit ScratchRetentionStore(SegmentStore& store) : store_(store) {}
-
-  std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
-    return store_.put_segment(std::move(content),
-                              retention == Retention::kResult ? Retention::kScratch : retention);
-  }
-  std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
-    return store_.read_ranges(ranges);
-  }
-  bool is_remote() const override { return store_.is_remote(); }
-
- private:
-  SegmentStore& store_;
-};
-
 /// Returns the number of batches of a rank if its memory is ample.
 std::size_t choose_batch_count(const Shard& shard) {
   // Each batch has a piece for each bucket, and each rank has a bucket for each batch. Smaller pieces than
@@ -89,9 +71,7 @@ std::uint64_t get_cache_capacity(const Shard& shard) {
 class RenumberingRun {
  public:
   RenumberingRun(const Shard& shard, Checkpoint& checkpoint, const RefineOptions& options, ProgressSink& sink)
-      : input_cache_(shard.store, checkpoint.renumbering.stage == RenumberingStage::kUndecided
-                                      ? get_cache_capacity(shard)
-                                      : 0),
+      : input_cache_(shard.store, get_cache_capacity(shard)),
         shard_(shard, input_cache_, shard.placement),
         store_(shard.store),
         checkpoint_(checkpoint),
@@ -100,6 +80,7 @@ class RenumberingRun {
 
   void prepare_input(RenumberingMode mode, ShardCache& cache) {
     sink_.report_progress(checkpoint_.progress);
+    input_cache_.set_caches_reads(true);
     const InputForm form = share_input_form(shard_, checkpoint_.input.rows);
     if (mode == RenumberingMode::kAutomatic &&
         (shard_.shape.state_count < kMinSortedStateCount ||
@@ -109,7 +90,6 @@ class RenumberingRun {
     if (mode != RenumberingMode::kNever || form == InputForm::kPermuted)
       internal = renumber::store_internal_input(get_context(), checkpoint_.input,
                                                 form == InputForm::kPermuted, mode);
-    input_cache_.freeze_content();
     if (!internal) {
       renumbering_.stage = RenumberingStage::kSkipped;
       return;
@@ -123,16 +103,17 @@ class RenumberingRun {
   void minimize_internal_input(Minimizer minimize) {
     Placement placement = shard_.placement;
     placement.set_start_state(checkpoint_.input.shape.start_state);
-    ScratchRetentionStore store(store_);
-    record_internal_digests(minimize(Shard(shard_, store, placement)));
+    // A resumed run mostly reads its log, which no later step needs. So only prepare_input starts to cache.
+    record_internal_digests(minimize(Shard(shard_, internal_store_, placement)));
     commit_stage(RenumberingStage::kVerified);
   }
 
   void restore_numbering() {
     sink_.report_progress(checkpoint_.progress);
     Quotient& quotient = checkpoint_.quotient;
-    renumber::UserResult result = renumber::store_user_result(get_context(), renumbering_.user_states,
-                                                              quotient.output, quotient.state_map);
+    input_cache_.set_caches_reads(true);
+    renumber::UserResult result = renumber::store_user_result(
+        get_context(), renumbering_.user_states, quotient.output, quotient.state_map, internal_store_);
     renumbering_.internal_output = std::exchange(quotient.output, std::move(result.output));
     renumbering_.internal_state_map = std::exchange(quotient.state_map, std::move(result.state_map));
     renumbering_.user_output_states = std::move(result.user_output_states);
@@ -142,11 +123,13 @@ class RenumberingRun {
   /// Turns the `result` of the copy into that of the user's input.
   void check_copy(VerifiedResult& result) {
     record_internal_digests(result);
+    input_cache_.set_caches_reads(false);
     result.input_digest = verify_copy(shard_, make_verification_task());
   }
 
-  VerifiedResult check_result() const {
+  VerifiedResult check_result() {
     sink_.report_progress(checkpoint_.progress);
+    input_cache_.set_caches_reads(false);
     const Quotient& quotient = checkpoint_.quotient;
     return verify_renumbering(shard_, make_verification_task(), quotient.output, quotient.state_map);
   }
@@ -186,6 +169,7 @@ class RenumberingRun {
   }
 
   renumber::InputCache input_cache_;
+  renumber::InternalResultStore internal_store_{input_cache_};
   Shard shard_;  ///< Reads through `input_cache_`.
   SegmentStore& store_;
   Checkpoint& checkpoint_;

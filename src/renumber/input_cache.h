@@ -8,7 +8,8 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 
 /// A SegmentStore that keeps the ranges that it reads in memory, up to a capacity. A rank reads the same
-/// ranges of the input to sample, to shuffle and to check them.
+/// ranges of the user's input to sample, to shuffle and to check them. It reads those of the internal
+/// datasets to minimize, to translate and to check them.
 class InputCache final : public SegmentStore {
  public:
   InputCache(SegmentStore& store, std::uint64_t capacity_bytes)
@@ -21,16 +22,45 @@ class InputCache final : public SegmentStore {
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override;
   bool is_remote() const override { return store_.is_remote(); }
 
-  /// Keeps the cached ranges, and adds no others.
-  void freeze_content();
+  /// Like put_segment with Retention::kScratch, but also keeps the segment. The future may be deferred, and
+  /// must not be used after the destruction of this store.
+  std::future<SegmentRef> put_cached_segment(Bytes content);
+
+  /// Decides whether later reads add their ranges. Cached ones stay.
+  void set_caches_reads(bool caches_reads);
 
  private:
   using Key = std::array<std::uint64_t, sizeof(SegmentRange) / sizeof(std::uint64_t)>;
 
+  /// Both require the lock. The result has no owner unless `range` is cached.
+  SharedBytes find_range(const SegmentRange& range) const;
+  bool reserve_bytes(std::uint64_t size);
+
   SegmentStore& store_;
   std::mutex mutex_;  ///< Guards the members below.
   std::uint64_t free_bytes_;
+  bool caches_reads_ = false;
   std::map<Key, LoadedPiece> pieces_;
+  std::map<decltype(SegmentRef::locator), SharedBytes> written_segments_;
+};
+
+/// Stores each segment of Retention::kResult with InputCache::put_cached_segment. It is for internal results,
+/// which are needed only until the job ends, and which mostly the same rank reads.
+class InternalResultStore final : public SegmentStore {
+ public:
+  explicit InternalResultStore(InputCache& cache) : cache_(cache) {}
+
+  std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
+    return retention == Retention::kResult ? cache_.put_cached_segment(std::move(content))
+                                           : cache_.put_segment(std::move(content), retention);
+  }
+  std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
+    return cache_.read_ranges(ranges);
+  }
+  bool is_remote() const override { return cache_.is_remote(); }
+
+ private:
+  InputCache& cache_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

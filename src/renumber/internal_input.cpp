@@ -14,7 +14,8 @@ namespace {
 /// One rank's range of the internal automaton, with states and targets in the user's numbering.
 struct SortedRange {
   StateId first_state = 0;
-  PieceQueue pieces;  ///< Of encode_rows. None crosses a chunk boundary.
+  std::size_t max_row_count = 0;  ///< Of any rank.
+  PieceQueue pieces;              ///< Of encode_rows. None crosses a chunk boundary.
   std::vector<Buffer<StateId>> piece_states;
 };
 
@@ -36,7 +37,7 @@ SortedRange sort_input(const Context& context, const PieceRange& input, const Ro
 
   const std::vector<Summary> row_counts = exchange_summaries(shard.communicator, {shuffle.get_row_count()});
   SortedRange range{static_cast<StateId>(sum_summaries(std::span(row_counts).first(shard.rank), 0)),
-                    PieceQueue(space)};
+                    std::ranges::max(row_counts)[0], PieceQueue(space)};
   const std::size_t chunk_size = codec.get_max_row_count();
   StateId state = range.first_state;
   const auto report_step = [&] {
@@ -67,7 +68,9 @@ void record_permutation(const SortedRange& range, StateMapping& internal_states,
     user_states.append(states);
   }
   writer.flush_segment();
-  internal_states.lower_values(user_states, list_states(range.first_state, user_states.size()));
+  internal_states.lower_values(user_states, list_states(range.first_state, user_states.size()),
+                               range.max_row_count);
+  internal_states.synchronize_ranks();
 }
 
 /// Collective. Stores the rows of `range`, with their targets in the numbering `internal_states` unless that
@@ -99,7 +102,7 @@ InternalInput store_rows(const Context& context, SortedRange range, const StateM
     }
   }
   writer.flush_segment();
-  if (internal_states != nullptr) internal_states->finish_lookups();
+  // This also ends the lookups in `internal_states`.
   internal.checksum = all_reduce_value(shard.communicator, internal.checksum);
   collect_segments(shard, writer, internal.automaton.rows);
   return internal;
@@ -122,7 +125,7 @@ std::optional<InternalInput> store_internal_input(const Context& context, const 
   QueueSpace space(shard, /*budget_divisor=*/4);
   SortedRange range = sort_input(context, pieces, order.value_or(RowOrder()), std::move(sample), space);
   if (!order) return store_rows(context, std::move(range), nullptr);
-  StateMapping internal_states(shard, shard.shape, context.batch_state_count);
+  StateMapping internal_states(shard, context.batch_state_count);
   DatasetWriter writer(shard.store, Retention::kScratch);
   record_permutation(range, internal_states, writer);
   InternalInput internal = store_rows(context, std::move(range), &internal_states);

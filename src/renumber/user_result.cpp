@@ -3,69 +3,13 @@
 #include <deque>
 
 #include "automaton/output_windows.h"
+#include "renumber/output_numbering.h"
 #include "rows/row_set.h"
-#include "shard/chunk_scan.h"
 #include "shard/piece_range.h"
 #include "shard/piece_tasks.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 namespace {
-
-/// Collective. `mapping` has the distance of each reachable state from the smallest equivalent one. Numbers
-/// those smallest states in ascending order, and returns the state map of this rank.
-Buffer<StateId> number_smallest_members(StateMapping& mapping) {
-  const Shard& shard = mapping.get_shard();
-  const Buffer<StateId> distances = mapping.copy_local_values();
-  Buffer<StateId> counts;
-  for (const Chunk& chunk : shard.chunks)
-    counts.push_back(
-        std::ranges::count(std::span(distances).subspan(chunk.first_index, chunk.state_count), 0U));
-  ChunkScan scan = scan_chunks(shard, std::move(counts), std::plus());
-  Buffer<StateId> numbers(distances.size(), kNoState);
-  Buffer<StateId> smaller_members(distances.size(), kNoState);
-  for (StateId* next_number = scan.prefixes.data(); const Chunk& chunk : shard.chunks) {
-    for (RowOffset row = 0; row < chunk.state_count; ++row) {
-      const std::size_t index = chunk.first_index + row;
-      if (distances[index] == 0) {
-        numbers[index] = (*next_number)++;
-      } else if (distances[index] != kNoState) {
-        smaller_members[index] = chunk.first_state + row - distances[index];
-      }
-    }
-    ++next_number;
-  }
-  mapping.set_local_values(numbers);
-  mapping.map_states(smaller_members);
-  std::ranges::transform(numbers, smaller_members, numbers.begin(), std::ranges::min);
-  return numbers;
-}
-
-/// Collective. Numbers the internal output states by their smallest members in the user's numbering, and
-/// starts to store the user's state map.
-void number_output_states(const Context& context, const Dataset& user_state_column,
-                          const Dataset& internal_state_map, StateMapping& user_output_states,
-                          DatasetWriter& state_map_writer) {
-  const Shard& shard = context.shard;
-  StateMapping numbers(shard, shard.shape, context.batch_state_count);
-  {
-    std::vector<Bytes> columns =
-        read_columns(shard, std::array{&user_state_column, &internal_state_map}, sizeof(StateId));
-    const auto user_states = std::move(columns[0]).reinterpret_as<StateId>();
-    auto values = std::move(columns[1]).reinterpret_as<StateId>();
-    user_output_states.lower_values(values, user_states);
-    user_output_states.map_states(values);
-    std::ranges::transform(user_states, values, values.begin(), [](StateId state, StateId smallest_member) {
-      return smallest_member == kNoState ? kNoState : state - smallest_member;
-    });
-    numbers.lower_values(user_states, values);
-  }
-  const Buffer<StateId> state_map = number_smallest_members(numbers);
-  Buffer<StateId> output_states = user_output_states.copy_local_values();
-  numbers.map_states(output_states);
-  // Its exchange also ends the lookups in `numbers`.
-  user_output_states.set_local_values(output_states);
-  append_column(numbers.get_shard(), std::as_bytes(std::span(state_map)), sizeof(StateId), state_map_writer);
-}
 
 /// Collective. Each node usually downloads one part.
 OutputWindows choose_windows(const Shard& shard, const Shape& shape) {
@@ -100,20 +44,17 @@ Buffer<StateId> allocate_positions(const Shard& shard, const OutputWindows& wind
 class OutputTranslator {
  public:
   /// Collective.
-  OutputTranslator(const Context& context, const Shape& shape, const StateMapping& user_output_states)
-      : context_(context),
-        shape_(shape),
-        user_output_states_(user_output_states),
-        windows_(choose_windows(shard_, shape)) {}
+  OutputTranslator(const Context& context, const Shape& shape, const OutputNumbering& numbering)
+      : context_(context), shape_(shape), numbering_(numbering), windows_(choose_windows(shard_, shape)) {}
 
-  /// Collective.
-  StoredAutomaton store_output(const PieceRange& range) {
-    StoredAutomaton output{shape_};
+  /// Collective. Starts to store the rows of all ranks' `pieces`, and returns the shape of the output. The
+  /// `pieces` of a rank must be adjacent: rows of distant ones take a third more bytes.
+  Shape store_output(std::span<const PieceLocation> pieces) {
+    Shape shape = shape_;
     Buffer<StateId> states{to_id(shape_.start_state)};
-    for (const PieceLocation& piece : range.get_locations())
-      states.append(list_states(piece.first_state, piece.row_count));
-    user_output_states_.map_states(states);
-    output.shape.start_state = states[0];
+    for (const PieceLocation& piece : pieces) states.append(list_states(piece.first_state, piece.row_count));
+    numbering_.map_states(states);
+    shape.start_state = states[0];
     if (std::ranges::max(states) >= shape_.state_count)
       throw CorruptDataError("an internal output state has no number in the user's numbering");
 
@@ -122,21 +63,22 @@ class OutputTranslator {
       const PieceLocation& location = task.pieces[index].location;
       rows = codec_.decode_piece({location.first_state, location.row_count, {.bytes = encoded}}).rows;
     };
+    const std::size_t batch_count = states.size() / context_.batch_row_count + 1;
     std::size_t batch = 0;
     const auto process_batch = [&](std::span<const PieceTask> tasks) {
-      shard_.report_step(
-          {"restoring rows", std::min(batch++, range.get_batch_count()), range.get_batch_count()});
+      shard_.report_step({"restoring rows", std::min(batch++, batch_count), batch_count});
       translate_tasks(tasks);
     };
     rows_.reserve_rows(context_.batch_row_count + (std::size_t{1} << shard_.chunk_bits));
-    run_piece_tasks(shard_, make_tasks(range.get_locations(), std::span(states).subspan(1)),
+    run_piece_tasks(shard_, make_tasks(pieces, std::span(states).subspan(1)),
                     {.decode_piece = decode_piece,
                      .process_batch = process_batch,
                      .max_batch_patch_count = context_.batch_state_count,
-                     .min_batch_count = range.get_batch_count()});
-    collect_segments(shard_, writer_, output.rows);
-    return output;
+                     .min_batch_count = batch_count});
+    return shape;
   }
+
+  DatasetWriter& get_writer() { return writer_; }
 
  private:
   /// A task has the user's number of each of its states, and its first position in each window.
@@ -172,7 +114,7 @@ class OutputTranslator {
     for (const PieceTask& task : tasks) {
       for (const TaskPiece& piece : task.pieces) targets.append(piece.rows->patch_targets);
     }
-    user_output_states_.map_states(targets);
+    numbering_.map_states(targets);
     Buffer<StateId> positions;
     StateNumber end_state = kStateNumberLimit;
     for (std::span<const StateId> remaining = targets; const PieceTask& task : tasks) {
@@ -211,7 +153,7 @@ class OutputTranslator {
   const Context& context_;
   const Shard& shard_ = context_.shard;
   Shape shape_;
-  const StateMapping& user_output_states_;
+  const OutputNumbering& numbering_;
   OutputWindows windows_;
   RowSetCodec codec_{shape_, shard_.profile.compresses_segments, windows_.get_count()};
   DatasetWriter writer_{shard_.store, Retention::kResult};
@@ -222,23 +164,29 @@ class OutputTranslator {
 }  // namespace
 
 UserResult store_user_result(const Context& context, const Dataset& user_states,
-                             const StoredAutomaton& internal_output, const Dataset& internal_state_map) {
+                             const StoredAutomaton& internal_output, const Dataset& internal_state_map,
+                             SegmentStore& internal_store) {
   const Shard& shard = context.shard;
   shard.report_step({"restoring the numbering"});
-  StateMapping user_output_states(shard, internal_output.shape, context.batch_state_count);
-  // These exchanges precede the writes, which would delay them.
-  const PieceRange range(shard, internal_output, context.batch_row_count);
-  OutputTranslator translator(context, internal_output.shape, user_output_states);
-  DatasetWriter state_map_writer(shard.store, Retention::kResult);
-  number_output_states(context, user_states, internal_state_map, user_output_states, state_map_writer);
-  DatasetWriter permutation_writer(shard.store, Retention::kScratch);
-  append_column(user_output_states.get_shard(),
-                user_output_states.copy_local_values().reinterpret_as<std::byte>(), sizeof(StateId),
-                permutation_writer);
+  const PositionRanges ranges(shard, internal_output.shape.state_count);
+  const auto get_rank = [&](std::size_t dataset, StateNumber state) {
+    return dataset == 0 ? ranges.find_owner(state) : find_piece_owner(shard, state);
+  };
+  const std::vector<std::vector<PieceLocation>> pieces = distribute_pieces(
+      shard, std::array{&internal_output.rows, &user_states, &internal_state_map}, get_rank);
+  const auto column_pieces = std::span(pieces).subspan(1);
+  for (const std::vector<PieceLocation>& column : column_pieces) require_chunk_coverage(shard, column);
+  std::vector<Bytes> columns = read_located_columns(shard, column_pieces, sizeof(StateId));
 
-  UserResult result{translator.store_output(range)};
-  collect_segments(shard, state_map_writer, result.state_map);
-  collect_segments(shard, permutation_writer, result.user_output_states);
+  DatasetWriter state_map_writer(shard.store, Retention::kResult);
+  const OutputNumbering numbering(context, std::move(columns[0]).reinterpret_as<StateId>(),
+                                  std::move(columns[1]).reinterpret_as<StateId>(), state_map_writer);
+  OutputTranslator translator(context, internal_output.shape, numbering);
+  DatasetWriter permutation_writer(internal_store, Retention::kResult);
+  numbering.append_column(permutation_writer);
+  UserResult result{{translator.store_output(pieces[0])}};
+  collect_segments(shard, std::array{&translator.get_writer(), &state_map_writer, &permutation_writer},
+                   std::array{&result.output.rows, &result.state_map, &result.user_output_states});
   return result;
 }
 

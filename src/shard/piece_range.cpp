@@ -12,15 +12,6 @@ void require_adjacent(StateNumber end_state, StateNumber next_state) {
   }
 }
 
-/// Returns the first position of each rank, and then `state_count`.
-std::vector<std::uint64_t> divide_positions(const Shard& shard, StateNumber state_count) {
-  std::vector<std::uint64_t> bounds{0};
-  for (Rank rank = 0; rank < shard.rank_count; ++rank)
-    bounds.push_back(static_cast<StateNumber>(
-        Uint128{shard.placement.get_shares().get_first_value(rank + 1, 32)} * state_count >> 32));
-  return bounds;
-}
-
 /// The positions from the first piece of a range to its last.
 struct Extent {
   StateNumber first_state = 0;
@@ -35,55 +26,47 @@ Extent join_pieces(std::span<const PieceLocation> pieces) {
   return extent;
 }
 
-/// Collective.
-void require_coverage(const Shard& shard, std::span<const PieceRange> ranges) {
+}  // namespace
+
+PositionRanges::PositionRanges(const Shard& shard, StateNumber position_count) {
+  for (Rank rank = 0; rank < shard.rank_count; ++rank)
+    bounds_.push_back(static_cast<StateNumber>(
+        Uint128{shard.placement.get_shares().get_first_value(rank + 1, 32)} * position_count >> 32));
+}
+
+Rank PositionRanges::find_owner(StateNumber position) const {
+  const auto inner_bounds = std::span(bounds_).subspan(1, bounds_.size() - 2);
+  return static_cast<Rank>(std::ranges::upper_bound(inner_bounds, position) - inner_bounds.begin());
+}
+
+void require_position_coverage(const Shard& shard, std::span<const RangePieces> datasets) {
   Outbox<Extent> extents(shard.rank_count);
-  for (const PieceRange& range : ranges) extents[0].push_back(join_pieces(range.get_locations()));
-  extents = exchange_records(shard.communicator, extents).messages;
-  for (std::size_t index = 0; index < ranges.size() && shard.rank == 0; ++index) {
+  for (const RangePieces& dataset : datasets) extents[0].push_back(join_pieces(dataset.pieces));
+  extents = exchange_records(shard.communicator, extents, {.is_sparse = true}).messages;
+  for (std::size_t index = 0; index < datasets.size() && shard.rank == 0; ++index) {
     StateNumber end_state = 0;
     for (const Buffer<Extent>& message : extents) {
       if (const Extent extent = message[index]; extent.end_state != 0)
         require_adjacent(std::exchange(end_state, extent.end_state), extent.first_state);
     }
-    require_adjacent(end_state, ranges[index].get_shape().state_count);
+    require_adjacent(end_state, datasets[index].position_count);
   }
 }
 
-}  // namespace
+PieceRange::PieceRange(const Shard& shard, const StoredAutomaton& automaton, std::size_t batch_row_count)
+    : shard_(shard), shape_(automaton.shape) {
+  const PositionRanges ranges(shard, shape_.state_count);
+  const auto get_rank = [&](std::size_t /*dataset*/, StateNumber state) { return ranges.find_owner(state); };
+  locations_ = std::move(distribute_pieces(shard, std::array{&automaton.rows}, get_rank)[0]);
+  require_position_coverage(shard, std::array{RangePieces{shape_.state_count, locations_}});
 
-std::vector<PieceRange> PieceRange::locate_automata(const Shard& shard,
-                                                    std::span<const StoredAutomaton* const> automata,
-                                                    std::size_t batch_row_count) {
-  std::vector<const Dataset*> datasets;
-  std::vector<std::vector<std::uint64_t>> bounds;
-  for (const StoredAutomaton* automaton : automata) {
-    datasets.push_back(&automaton->rows);
-    bounds.push_back(divide_positions(shard, automaton->shape.state_count));
-  }
-  const auto get_rank = [&](std::size_t dataset, StateNumber state) {
-    const auto inner_bounds = std::span(bounds[dataset]).subspan(1, shard.rank_count - 1);
-    return static_cast<Rank>(std::ranges::upper_bound(inner_bounds, state) - inner_bounds.begin());
-  };
-  std::vector<PieceRange> ranges;
-  for (std::vector<PieceLocation>& locations : distribute_pieces(shard, datasets, get_rank)) {
-    const std::size_t index = ranges.size();
-    ranges.push_back({shard, automata[index]->shape, std::move(locations), bounds[index], batch_row_count});
-  }
-  require_coverage(shard, ranges);
-  return ranges;
-}
-
-PieceRange::PieceRange(const Shard& shard, const Shape& shape, std::vector<PieceLocation> locations,
-                       std::span<const std::uint64_t> bounds, std::size_t batch_row_count)
-    : shard_(shard), shape_(shape), locations_(std::move(locations)) {
   std::uint64_t max_row_count = 0;
   for (Rank rank = 0; rank < shard.rank_count; ++rank)
-    max_row_count = std::max(max_row_count, bounds[rank + 1] - bounds[rank]);
+    max_row_count = std::max(max_row_count, ranges.get_range(rank).row_count);
   const std::uint64_t batch_count = (max_row_count - 1) / batch_row_count + 1;
+  const StateRange range = ranges.get_range(shard.rank);
   for (std::uint64_t batch = 1; batch <= batch_count; ++batch) {
-    const std::uint64_t batch_end =
-        bounds[shard.rank] + batch * (bounds[shard.rank + 1] - bounds[shard.rank]) / batch_count;
+    const std::uint64_t batch_end = range.first_state + batch * range.row_count / batch_count;
     batch_ends_.push_back(std::ranges::lower_bound(locations_, batch_end, {}, &PieceLocation::first_state) -
                           locations_.begin());
   }

@@ -6,6 +6,29 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
+/// Divides the positions of a dataset into one range for each rank, in proportion to their shares.
+class PositionRanges {
+ public:
+  PositionRanges(const Shard& shard, StateNumber position_count);
+
+  /// The last rank gets a `position` beyond the last.
+  Rank find_owner(StateNumber position) const;
+  StateRange get_range(Rank rank) const { return {bounds_[rank], bounds_[rank + 1] - bounds_[rank]}; }
+
+ private:
+  std::vector<StateNumber> bounds_{0};
+};
+
+/// The ascending pieces of a dataset that PositionRanges assigns to this rank.
+struct RangePieces {
+  StateNumber position_count;
+  std::span<const PieceLocation> pieces;
+};
+
+/// Collective. Throws CorruptDataError on some rank unless the pieces of each of `datasets` cover each of its
+/// positions once.
+void require_position_coverage(const Shard& shard, std::span<const RangePieces> datasets);
+
 /// One rank's share of a stored automaton, whose pieces may be permuted (rows/row_set.h). Unlike the
 /// chunks of a Shard, it is a single range of positions, whose rows have more targets in common.
 class PieceRange {
@@ -15,18 +38,11 @@ class PieceRange {
 
   /// Collective. A batch has about `batch_row_count` rows at most. Throws CorruptDataError on some rank
   /// unless the pieces cover each position once.
-  PieceRange(const Shard& shard, const StoredAutomaton& automaton, std::size_t batch_row_count)
-      : PieceRange(std::move(locate_automata(shard, std::array{&automaton}, batch_row_count)[0])) {}
-
-  /// The constructor for several `automata`, at the latency of one.
-  static std::vector<PieceRange> locate_automata(const Shard& shard,
-                                                 std::span<const StoredAutomaton* const> automata,
-                                                 std::size_t batch_row_count);
+  PieceRange(const Shard& shard, const StoredAutomaton& automaton, std::size_t batch_row_count);
 
   const Shape& get_shape() const { return shape_; }
   /// Equal on all ranks.
   std::size_t get_batch_count() const { return batch_ends_.size(); }
-  std::span<const PieceLocation> get_locations() const { return locations_; }
 
   /// Calls `visit` once per batch, even for an empty one, and reads the next batch meanwhile. Reports the
   /// step `step_name`. If there is a `filter`, reads only the pieces that it accepts. Ranks start at
@@ -35,9 +51,6 @@ class PieceRange {
                      const PieceFilter& filter = nullptr) const;
 
  private:
-  PieceRange(const Shard& shard, const Shape& shape, std::vector<PieceLocation> locations,
-             std::span<const std::uint64_t> bounds, std::size_t batch_row_count);
-
   std::vector<Piece> read_batch(std::size_t batch, const PieceFilter& filter) const;
 
   const Shard& shard_;

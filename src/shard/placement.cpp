@@ -88,11 +88,4 @@ Placement::Placement(const Shape& shape, std::span<const Rank> shard_ranks,
 
 Placement::Placement(const Shape& shape, Rank rank_count) : Placement(shape, list_ranks(rank_count)) {}
 
-Placement Placement::place_shape(const Shape& shape) const {
-  const std::vector<Rank> ranks = list_ranks(shares_.get_rank_count());
-  std::vector<MemoryShare> shares(ranks.size());
-  std::ranges::transform(ranks, shares.begin(), [&](Rank rank) { return shares_.get_share(rank); });
-  return {shape, ranks, std::move(shares)};
-}
-
 }  // namespace dfamin

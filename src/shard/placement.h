@@ -38,9 +38,6 @@ class Placement {
   /// Assigns shard r to rank r.
   Placement(const Shape& shape, Rank rank_count);
 
-  /// Returns a placement of another automaton on the same ranks, with the same shares.
-  Placement place_shape(const Shape& shape) const;
-
   const Shape& get_shape() const { return shape_; }
   void set_start_state(StateNumber start_state) { shape_.start_state = start_state; }
   unsigned get_chunk_bits() const { return chunk_bits_; }

@@ -71,11 +71,11 @@ std::vector<std::vector<PieceLocation>> distribute_pieces(
   return pieces;
 }
 
-void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> pieces) {
+void require_range_coverage(std::span<const Chunk> ranges, std::span<const PieceLocation> pieces) {
   auto piece = pieces.begin();
-  for (const Chunk& chunk : shard.chunks) {
-    const StateId end_state = chunk.first_state + chunk.state_count;
-    for (StateNumber state = chunk.first_state; state < end_state; state += (piece++)->row_count) {
+  for (const Chunk& range : ranges) {
+    const StateId end_state = range.first_state + range.state_count;
+    for (StateNumber state = range.first_state; state < end_state; state += (piece++)->row_count) {
       if (piece == pieces.end() || piece->first_state != state || piece->row_count > end_state - state) {
         throw CorruptDataError(fmt::format("dataset has no valid piece that starts at state {}", state));
       }
@@ -89,8 +89,7 @@ void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> p
 std::vector<std::vector<PieceLocation>> locate_owned_pieces(const Shard& shard,
                                                             std::span<const Dataset* const> datasets) {
   const auto get_rank = [&](std::size_t /*dataset*/, StateNumber state) {
-    // The last owner rejects a piece beyond the last state, after the collective operations.
-    return shard.placement.locate_state(std::min<StateNumber>(state, shard.shape.state_count - 1)).rank;
+    return find_piece_owner(shard, state);
   };
   std::vector<std::vector<PieceLocation>> lists = distribute_pieces(shard, datasets, get_rank);
   for (const std::vector<PieceLocation>& pieces : lists) require_chunk_coverage(shard, pieces);

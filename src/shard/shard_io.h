@@ -35,8 +35,19 @@ std::vector<std::vector<PieceLocation>> distribute_pieces(
     const Shard& shard, std::span<const Dataset* const> datasets,
     const std::function<Rank(std::size_t, StateNumber)>& get_rank);
 
-/// Throws CorruptDataError unless the ascending `pieces` cover this rank's chunks exactly. Not collective.
-void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> pieces);
+/// Throws CorruptDataError unless the ascending `pieces` cover each of the ascending `ranges` exactly.
+void require_range_coverage(std::span<const Chunk> ranges, std::span<const PieceLocation> pieces);
+
+/// The same for this rank's chunks. Not collective.
+inline void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> pieces) {
+  require_range_coverage(shard.chunks, pieces);
+}
+
+/// Returns the rank for a piece of a dataset that is indexed by input state. The last owner gets a piece
+/// beyond the last state, and rejects it after the collective operations.
+inline Rank find_piece_owner(const Shard& shard, StateNumber first_state) {
+  return shard.placement.locate_state(std::min<StateNumber>(first_state, shard.shape.state_count - 1)).rank;
+}
 
 /// Returns the pieces of this rank's chunks in a dataset that is indexed by input state. Throws
 /// CorruptDataError unless they cover those chunks exactly.

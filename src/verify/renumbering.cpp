@@ -1,14 +1,15 @@
 #include "verify/renumbering.h"
 
+#include <map>
+
 #include "automaton/output_windows.h"
 #include "rows/row_codec.h"
 #include "rows/row_digest.h"
 #include "rows/row_set.h"
 #include "shard/piece_range.h"
 #include "shard/piece_tasks.h"
-#include "shard/state_mapping.h"
 #include "verify/checks/numbering.h"
-#include "verify/failure_propagation.h"
+#include "verify/context.h"
 #include "verify/kernels/checked_lookup.h"
 #include "verify/kernels/multiset_hash.h"
 #include "verify/kernels/row_hashes.h"
@@ -60,126 +61,114 @@ std::uint64_t hash_location(AutomatonIndex automaton, const PieceLocation& piece
   return mix_bits(mix_bits(automaton) + piece.first_state);
 }
 
-/// This rank's pieces of a stored column of states.
-struct LoadedColumn {
-  std::vector<PieceLocation> pieces;
-  Buffer<StateId> values;
-};
-
-/// Collective. `datasets[i]` has a value for each state of `shards[i]`.
-std::vector<LoadedColumn> load_columns(std::span<const Shard* const> shards,
-                                       std::span<const Dataset* const> datasets) {
-  const auto get_rank = [&](std::size_t index, StateNumber state) {
-    return shards[index]
-        ->placement.locate_state(std::min<StateNumber>(state, shards[index]->shape.state_count - 1))
-        .rank;
-  };
-  std::vector<LoadedColumn> columns;
-  std::vector<PieceLocation> all_pieces;
-  for (std::vector<PieceLocation>& pieces : distribute_pieces(*shards[0], datasets, get_rank)) {
-    require_chunk_coverage(*shards[columns.size()], pieces);
-    all_pieces.insert(all_pieces.end(), pieces.begin(), pieces.end());
-    columns.push_back({std::move(pieces)});
-  }
-  std::vector<SharedBytes> contents = read_pieces(shards[0]->store, all_pieces);
-  for (auto content = contents.begin(); LoadedColumn & column : columns) {
-    for (const PieceLocation& piece : column.pieces)
-      column.values.append(decode_column_piece(piece, std::exchange(*content++, {}).bytes, sizeof(StateId))
-                               .reinterpret_as<StateId>());
-  }
-  return columns;
+/// Returns the values of each of `columns`, which has a rank's pieces.
+std::vector<Buffer<StateId>> load_columns(const Shard& shard,
+                                          std::span<const std::vector<PieceLocation>> columns) {
+  std::vector<Buffer<StateId>> values;
+  for (Bytes& column : read_located_columns(shard, columns, sizeof(StateId)))
+    values.push_back(std::move(column).reinterpret_as<StateId>());
+  return values;
 }
 
-/// A stored column of states. It has its own lookups, because a fault in those of StateMapping, which the
-/// renumbering uses, could cancel.
-class CheckedColumn {
+/// The user's number of each state of an internal automaton. It has its own lookups, because a fault in those
+/// of the renumbering could cancel.
+class UserNumbers {
  public:
-  /// Collective. A collective operation must follow the last lookup.
-  CheckedColumn(const Shard& shard, const Shape& shape, std::size_t batch_size)
-      : mapping_(shard, shape, batch_size),
-        lookup_(get_shard(), mapping_.get_array().get_memory()),
-        batch_size_(batch_size) {}
+  /// Collective. `local_values` is by LocalIndex. With a `layout`, it has each output state at its slot. An
+  /// exchange must precede the first lookup, and follow the last.
+  UserNumbers(const Shard& shard, Buffer<StateId> local_values, std::size_t batch_size,
+              const OutputLayout* layout = nullptr)
+      : shard_(shard),
+        layout_(layout),
+        batch_size_(batch_size),
+        values_(shard, std::move(local_values)),
+        lookup_(shard, values_.get_memory()) {}
 
-  const Shard& get_shard() const { return mapping_.get_shard(); }
-  /// Collective.
-  void set_local_values(std::span<const StateId> values) { mapping_.set_local_values(values); }
+  /// Returns the numbers of the states of `piece`, which are within one chunk or range of this rank.
+  std::span<const StateId> select_piece(const PieceLocation& piece) const {
+    const StateId slot = find_slot(to_id(piece.first_state));
+    const LocalIndex index = shard_.placement.locate_state(slot).index;
+    const Chunk& chunk = shard_.chunks.at(index >> shard_.chunk_bits);
+    return values_.select_chunk(chunk).subspan(slot - chunk.first_state, piece.row_count);
+  }
 
-  /// As StateMapping::map_states.
+  /// Replaces each of `states` by its number.
   void map_states(std::span<StateId> states) const {
-    const StateCount state_count = get_shard().shape.state_count;
     for (std::size_t batch_count = states.size() / batch_size_ + 1; batch_count > 0; --batch_count) {
-      Buffer<StateId> keys(states.first(states.size() / batch_count));
-      std::ranges::replace(keys, kNoState, StateId{0});
-      if (!keys.empty() && std::ranges::max(keys) >= state_count)
-        fail_check("renumbering: state is {}, expected less than {}", std::ranges::max(keys), state_count);
-      const Buffer<StateId> values = lookup_.fetch_values(keys);
-      for (std::size_t index = 0; index < keys.size(); ++index)
-        states[index] = states[index] == kNoState ? kNoState : values[index];
-      states = states.subspan(keys.size());
+      const std::span<StateId> batch = states.first(states.size() / batch_count);
+      for (StateId& state : batch) state = find_slot(state);
+      std::ranges::copy(lookup_.fetch_values(batch), batch.begin());
+      states = states.subspan(batch.size());
     }
   }
 
  private:
-  StateMapping mapping_;
-  ColumnLookup lookup_;
+  StateId find_slot(StateId state) const {
+    const StateNumber state_count =
+        layout_ == nullptr ? shard_.shape.state_count : layout_->get_shape().state_count;
+    if (state >= state_count)
+      fail_check("renumbering: state is {}, expected less than {}", state, state_count);
+    if (layout_ == nullptr) return state;
+    const StateNumber slot = layout_->find_slot(state);
+    if (slot >= shard_.shape.state_count) fail_check("renumbering: output state {} has no slot", state);
+    return to_id(slot);
+  }
+
+  const Shard& shard_;
+  const OutputLayout* layout_;
   std::size_t batch_size_;
+  InputArray<StateId> values_;
+  ColumnLookup lookup_;
 };
 
 class RenumberingCheck {
  public:
-  /// Collective. `automata` are in the order of AutomatonIndex. A null column is the identity.
+  /// Collective. `automata` are in the order of AutomatonIndex. `columns` are indexed by input state.
   RenumberingCheck(const Shard& shard, const RenumberingTask& task,
-                   std::span<const StoredAutomaton* const> automata, CheckedColumn* user_states = nullptr,
-                   CheckedColumn* user_output_states = nullptr)
-      : shard_(shard),
-        task_(task),
-        user_states_(user_states),
-        user_output_states_(user_output_states),
-        hasher_(shard.communicator, shard.shape.symbol_count),
-        ranges_(PieceRange::locate_automata(shard, automata, kMaxStateCount)) {
-    for (const StoredAutomaton* automaton : automata) codecs_.emplace_back(automaton->shape);
+                   std::span<const StoredAutomaton* const> automata, std::span<const Dataset* const> columns)
+      : shard_(shard), task_(task), hasher_(shard.communicator, shard.shape.symbol_count) {
+    for (const StoredAutomaton* automaton : automata) {
+      shapes_.push_back(automaton->shape);
+      codecs_.emplace_back(automaton->shape);
+    }
     for (std::size_t internal = 0; internal < automata.size(); internal += 2) {
-      const Shape& actual = automata[internal]->shape;
-      const Shape& expected = automata[internal + 1]->shape;
+      const Shape& actual = shapes_[internal];
+      const Shape& expected = shapes_[internal + 1];
       if (actual.state_count != expected.state_count || actual.symbol_count != expected.symbol_count) {
         fail_check("renumbering: an internal automaton has {} states and {} symbols, expected {} and {}",
                    actual.state_count, actual.symbol_count, expected.state_count, expected.symbol_count);
       }
     }
+    locate_pieces(automata, columns);
   }
 
-  /// Collective. Loads both permutations too.
-  Buffer<VerifiedPiece> add_state_maps(const Dataset& state_map_column) {
-    const Renumbering& renumbering = task_.renumbering;
-    const Shard& shard = user_states_->get_shard();
-    std::vector<LoadedColumn> columns =
-        load_columns(std::array{&user_output_states_->get_shard(), &shard, &shard, &shard},
-                     std::array{&renumbering.user_output_states, &renumbering.user_states,
-                                &renumbering.internal_state_map, &state_map_column});
-    const Buffer<StateId>& user_states = columns[1].values;
-    Buffer<StateId>& output_states = columns[2].values;
-    const LoadedColumn& state_map = columns[3];
-    user_output_states_->set_local_values(std::exchange(columns[0], {}).values);
-    user_states_->set_local_values(user_states);
-    check_numbering(shard, ranges_[kUserOutput].get_shape(), state_map.values);
-    totals_.reachable_state_count = state_map.values.size() - std::ranges::count(state_map.values, kNoState);
+  /// Collective. The `columns` of the constructor are the user's states, the internal state map and the
+  /// user's. Loads both permutations too. Returns the pieces of the user's state map.
+  Buffer<VerifiedPiece> add_state_maps() {
+    std::vector<Buffer<StateId>> columns = load_columns(shard_, column_pieces_);
+    Buffer<StateId>& output_states = columns[1];
+    const Buffer<StateId>& state_map = columns[2];
+    load_user_output_states(output_states);
+    user_states_.emplace(shard_, std::move(columns[0]), task_.batch_state_count);
+    check_numbering(shard_, shapes_[kUserOutput], state_map);
+    totals_.reachable_state_count = state_map.size() - std::ranges::count(state_map, kNoState);
 
-    for (std::span<const StateId> remaining = output_states; const PieceLocation& piece : columns[2].pieces) {
-      totals_.internal_digests.state_map +=
-          digest_state_map(piece.first_state, remaining.first(piece.row_count));
-      remaining = remaining.subspan(piece.row_count);
-    }
-    user_output_states_->map_states(output_states);
-    hasher_.add_pairs(user_states, output_states, totals_.internal_state_map);
+    visit_column(column_pieces_[1], output_states,
+                 [&](const PieceLocation& piece, std::span<const StateId> values) {
+                   totals_.internal_digests.state_map += digest_state_map(piece.first_state, values);
+                 });
+    map_state_map(output_states);
+    visit_column(column_pieces_[1], output_states,
+                 [&](const PieceLocation& piece, std::span<const StateId> values) {
+                   hasher_.add_pairs(user_states_->select_piece(piece), values, totals_.internal_state_map);
+                 });
     Buffer<VerifiedPiece> pieces;
-    for (std::span<const StateId> remaining = state_map.values;
-         const PieceLocation& piece : state_map.pieces) {
-      const std::span<const StateId> values = remaining.first(piece.row_count);
-      remaining = remaining.subspan(piece.row_count);
-      hasher_.add_pairs(list_states(piece.first_state, piece.row_count), values, totals_.user_state_map);
-      pieces.push_back({piece, digest_state_map(piece.first_state, values)});
-      totals_.state_map_digest += pieces.back().digest;
-    }
+    visit_column(
+        column_pieces_[2], state_map, [&](const PieceLocation& piece, std::span<const StateId> values) {
+          hasher_.add_pairs(list_states(piece.first_state, piece.row_count), values, totals_.user_state_map);
+          pieces.push_back({piece, digest_state_map(piece.first_state, values)});
+          totals_.state_map_digest += pieces.back().digest;
+        });
     return pieces;
   }
 
@@ -187,12 +176,10 @@ class RenumberingCheck {
   /// hashed.
   Buffer<VerifiedPiece> add_rows() {
     StateId start_state = to_id(task_.internal_input.shape.start_state);
-    if (user_states_ != nullptr) user_states_->map_states({&start_state, 1});
+    if (user_states_) user_states_->map_states({&start_state, 1});
     if (start_state != shard_.shape.start_state)
       fail_check("renumbering: the start state is {}, expected {}", start_state, shard_.shape.start_state);
     std::vector<PieceTask> tasks = list_tasks();
-    for (const PieceTask& task : tasks)
-      totals_.piece_balance += hash_location(get_automaton(task), task.pieces[0].location);
     Step step{"checking rows", 0, tasks.size()};
     const auto decode_piece = [&](const PieceTask& task, std::size_t /*index*/, ByteSpan encoded,
                                   PackedRows& rows) {
@@ -207,8 +194,8 @@ class RenumberingCheck {
       rows = set.rows;
     };
     const auto process_batch = [&](std::span<const PieceTask> batch) {
-      hash_internal_pieces(kInternalInput, batch, user_states_);
-      hash_internal_pieces(kInternalOutput, batch, user_output_states_);
+      hash_internal_pieces(kInternalInput, batch);
+      hash_internal_pieces(kInternalOutput, batch);
       step.done_count = std::min<std::uint64_t>(step.done_count + batch.size(), step.total_count);
       shard_.report_step(step);
     };
@@ -243,6 +230,124 @@ class RenumberingCheck {
   }
 
  private:
+  /// A task has its automaton, and if that is renumbered, the user's number of each of its states.
+  enum Column : std::uint8_t { kAutomaton, kUserStates };
+
+  /// Collective. Locates all pieces but those of the internal output. The internal input and the `columns` go
+  /// to the owners of their chunks, and the user's input to the ranks that have shuffled and cached it. A
+  /// piece of the user's output stays with the others of its segment: a range of positions has a small piece
+  /// of every rank.
+  void locate_pieces(std::span<const StoredAutomaton* const> automata,
+                     std::span<const Dataset* const> columns) {
+    const bool has_output = automata.size() > kUserOutput;
+    std::vector<const Dataset*> datasets{&automata[kUserInput]->rows};
+    std::vector<PositionRanges> ranges{{shard_, shapes_[kUserInput].state_count}};
+    if (has_output) {
+      datasets.insert(datasets.end(), 2, &automata[kUserOutput]->rows);
+      ranges.emplace_back(shard_, shapes_[kUserOutput].state_count);
+    }
+    const std::size_t first_owned = datasets.size();
+    datasets.push_back(&automata[kInternalInput]->rows);
+    datasets.insert(datasets.end(), columns.begin(), columns.end());
+    auto pieces = distribute_pieces(shard_, datasets, [&](std::size_t dataset, StateNumber state) {
+      if (dataset < ranges.size()) return ranges[dataset].find_owner(state);
+      return dataset < first_owned ? shard_.rank : find_piece_owner(shard_, state);
+    });
+
+    std::vector<RangePieces> covering_pieces{{shapes_[kUserInput].state_count, pieces[0]}};
+    if (has_output) covering_pieces.push_back({shapes_[kUserOutput].state_count, pieces[1]});
+    require_position_coverage(shard_, covering_pieces);
+    for (const auto& owned_pieces : std::span(pieces).subspan(first_owned))
+      require_chunk_coverage(shard_, owned_pieces);
+    column_pieces_.assign(pieces.begin() + static_cast<std::ptrdiff_t>(first_owned) + 1, pieces.end());
+    expect_pieces(kUserInput, row_pieces_[kUserInput] = pieces[0]);
+    expect_pieces(kInternalInput, row_pieces_[kInternalInput] = pieces[first_owned]);
+    if (!has_output) return;
+    expect_pieces(kUserOutput, pieces[1]);
+    std::ranges::sort(row_pieces_[kUserOutput] = pieces[2], {}, [](const PieceLocation& piece) {
+      return std::pair(piece.range.segment.locator, piece.range.offset);
+    });
+  }
+
+  /// Some rank has to hash each of `pieces`, whose coverage has been checked.
+  void expect_pieces(AutomatonIndex automaton, std::span<const PieceLocation> pieces) {
+    for (const PieceLocation& piece : pieces) totals_.piece_balance += hash_location(automaton, piece);
+  }
+
+  /// Collective. A rank gets the numbers and the internal rows of the output states whose smallest members it
+  /// owns, by the `internal_state_map`. It has cached both, and most of its states map to them.
+  void load_user_output_states(std::span<const StateId> internal_state_map) {
+    const OutputLayout& layout = layout_.emplace(shard_, internal_state_map);
+    const StateNumber state_count = shapes_[kInternalOutput].state_count;
+    if (layout.get_shape().state_count != state_count || state_count == 0) {
+      fail_check("renumbering: the internal state map has {} output states, expected {}",
+                 layout.get_shape().state_count, state_count);
+    }
+    const Renumbering& renumbering = task_.renumbering;
+    auto pieces = distribute_pieces(
+        shard_, std::array{&renumbering.user_output_states, &renumbering.internal_output.rows},
+        [&](std::size_t /*dataset*/, StateNumber state) {
+          return layout.find_owner(std::min(state, state_count - 1)).owner;
+        });
+    for (const auto& owned_pieces : pieces) require_range_coverage(layout.get_ranges(), owned_pieces);
+    expect_pieces(kInternalOutput, row_pieces_[kInternalOutput] = pieces[1]);
+
+    const Buffer<StateId> numbers = std::move(load_columns(shard_, std::span(pieces).first(1))[0]);
+    Buffer<StateId> slots(shard_.local_state_count, kNoState);
+    for (const Chunk* range = layout.get_ranges().data(); const Chunk& chunk : shard_.chunks) {
+      if (range->state_count > chunk.state_count)
+        fail_check("renumbering: the internal state map skips output states at state {}", chunk.first_state);
+      std::copy_n(numbers.data() + range->first_index, range->state_count, &slots[chunk.first_index]);
+      ++range;
+    }
+    user_output_states_.emplace(shard_, std::move(slots), task_.batch_state_count, &layout);
+  }
+
+  /// Replaces each entry but kNoState of this rank's `internal_state_map` by the user's number.
+  void map_state_map(std::span<StateId> internal_state_map) const {
+    Buffer<StateId> remote_states;
+    Buffer<LocalCount> remote_indexes;
+    const auto map_remote_states = [&] {
+      user_output_states_->map_states(remote_states);
+      for (std::size_t index = 0; index < remote_states.size(); ++index)
+        internal_state_map[remote_indexes[index]] = remote_states[index];
+      remote_states.clear();
+      remote_indexes.clear();
+    };
+    for (const Chunk* range = layout_->get_ranges().data(); const Chunk& chunk : shard_.chunks) {
+      std::span<const StateId> numbers;
+      if (range->state_count != 0)
+        numbers = user_output_states_->select_piece({range->first_state, range->state_count});
+      for (LocalCount index = chunk.first_index; index < chunk.first_index + chunk.state_count; ++index) {
+        StateId& state = internal_state_map[index];
+        if (state - range->first_state < numbers.size()) {
+          state = numbers[state - range->first_state];
+        } else if (state != kNoState) {
+          remote_states.push_back(state);
+          remote_indexes.push_back(index);
+        }
+      }
+      if (remote_states.size() + chunk.state_count > task_.batch_state_count) map_remote_states();
+      ++range;
+    }
+    map_remote_states();
+  }
+
+  static void visit_column(std::span<const PieceLocation> pieces, std::span<const StateId> values,
+                           auto visit) {
+    for (const PieceLocation& piece : pieces) {
+      visit(piece, values.first(piece.row_count));
+      values = values.subspan(piece.row_count);
+    }
+  }
+
+  /// Returns null for the identity.
+  const UserNumbers* get_user_numbers(AutomatonIndex automaton) const {
+    const std::optional<UserNumbers>& numbers =
+        automaton == kInternalInput ? user_states_ : user_output_states_;
+    return is_internal(automaton) && numbers ? &*numbers : nullptr;
+  }
+
   /// Ties the internal datasets to those that verify_quotient has read, perhaps in another epoch.
   void compare_internal_digests(const QuotientDigests& sums) const {
     const auto compare_digest = [](const char* name, std::uint64_t actual, std::uint64_t expected) {
@@ -252,31 +357,36 @@ class RenumberingCheck {
     };
     const QuotientDigests& verified = task_.renumbering.internal_digests;
     compare_digest("input", digest_shape(task_.internal_input.shape) + sums.input, verified.input);
-    if (user_output_states_ == nullptr) return;
-    compare_digest("output", digest_shape(ranges_[kInternalOutput].get_shape()) + sums.output,
-                   verified.output);
+    if (!user_output_states_) return;
+    compare_digest("output", digest_shape(shapes_[kInternalOutput]) + sums.output, verified.output);
     compare_digest("state map", sums.state_map, verified.state_map);
   }
 
   /// A batch of internal rows then has at most about half of a rank's share of an automaton.
   static constexpr std::size_t kMinBatchCount = 8;
 
-  static AutomatonIndex get_automaton(const PieceTask& task) { return task.get_column<AutomatonIndex>(0)[0]; }
+  static AutomatonIndex get_automaton(const PieceTask& task) {
+    return task.get_column<AutomatonIndex>(kAutomaton)[0];
+  }
 
   /// Returns a task for each piece. The internal ones come first, which leaves those without lookups to
   /// thieves. The user's input is usually cached, so it alternates with the output, which is read meanwhile.
   std::vector<PieceTask> list_tasks() const {
-    std::vector<PieceTask> tasks;
-    for (const AutomatonIndex& automaton : std::span(kAutomatonIndexes).first(ranges_.size())) {
-      for (const PieceLocation& piece : ranges_[automaton].get_locations())
-        tasks.emplace_back(PieceTask{piece.first_state, {{piece}}}).add_column(std::span(&automaton, 1));
+    std::multimap<double, PieceTask> ordered_tasks;
+    for (const AutomatonIndex& automaton : kAutomatonIndexes) {
+      const std::vector<PieceLocation>& pieces = row_pieces_[automaton];
+      for (std::size_t index = 0; index < pieces.size(); ++index) {
+        PieceTask task{pieces[index].first_state, {{pieces[index]}}};
+        task.add_column(std::span(&automaton, 1));
+        if (const UserNumbers* numbers = get_user_numbers(automaton))
+          task.add_column(numbers->select_piece(pieces[index]));
+        ordered_tasks.emplace(
+            is_internal(automaton) ? -1 : static_cast<double>(index) / static_cast<double>(pieces.size()),
+            std::move(task));
+      }
     }
-    std::ranges::stable_sort(tasks, {}, [&](const PieceTask& task) {
-      const AutomatonIndex automaton = get_automaton(task);
-      return is_internal(automaton)
-                 ? -1
-                 : static_cast<double>(task.first_state) / ranges_[automaton].get_shape().state_count;
-    });
+    std::vector<PieceTask> tasks;
+    for (auto& [position, task] : ordered_tasks) tasks.push_back(std::move(task));
     return tasks;
   }
 
@@ -292,7 +402,7 @@ class RenumberingCheck {
       sum = hash_and_checksum_rows(walk, own_states, patch_targets, hasher_.get_linear_hasher(), hashes);
     } else {
       hash_rows(walk, patch_targets, hasher_.get_linear_hasher(), hashes);
-      sum = digest_piece(walk, ranges_[automaton].get_shape(), own_states, shard_.profile.digest_formula);
+      sum = digest_piece(walk, shapes_[automaton], own_states, shard_.profile.digest_formula);
     }
     hasher_.add_rows(row_states, hashes, totals_.rows[automaton]);
     totals_.piece_balance -= hash_location(automaton, location);
@@ -306,45 +416,51 @@ class RenumberingCheck {
       totals_.input_checksum += sum;
       return;
     }
-    OutputWindows(ranges_[kUserOutput].get_shape(), set.window_count)
-        .require_single_window(location.first_state, set);
+    OutputWindows(shapes_[kUserOutput], set.window_count).require_single_window(location.first_state, set);
     totals_.min_window_count = std::min(totals_.min_window_count, set.window_count);
     totals_.max_window_count = std::max(totals_.max_window_count, set.window_count);
     output_pieces_.push_back({location, sum});
     totals_.output_digest += output_pieces_.back().digest;
   }
 
-  /// Hashes the rows of `automaton` in `batch` as they are in the numbering `user_states`, unless that is
-  /// null.
-  void hash_internal_pieces(AutomatonIndex automaton, std::span<const PieceTask> batch,
-                            const CheckedColumn* user_states) {
-    std::vector<const TaskPiece*> pieces;
-    Buffer<StateId> states;  // For each piece, those of its rows and then those of its patches.
+  /// Hashes the rows of `automaton` in `batch` as they are in the user's numbering.
+  void hash_internal_pieces(AutomatonIndex automaton, std::span<const PieceTask> batch) {
+    std::vector<const PieceTask*> tasks;
+    std::size_t patch_count = 0;
     for (const PieceTask& task : batch) {
-      if (get_automaton(task) != automaton) continue;
-      const TaskPiece* piece = pieces.emplace_back(task.pieces.data());
-      states.append(list_states(piece->location.first_state, piece->location.row_count));
-      states.append(piece->rows->patch_targets);
+      if (get_automaton(task) == automaton)
+        patch_count += tasks.emplace_back(&task)->pieces[0].rows->patch_targets.size();
     }
-    if (user_states != nullptr && !states.empty()) user_states->map_states(states);
-    for (std::span<const StateId> remaining = states; const TaskPiece* piece : pieces) {
-      const std::size_t row_count = piece->location.row_count;
-      const std::size_t patch_count = piece->rows->patch_targets.size();
+    Buffer<StateId> targets;
+    targets.reserve(patch_count);
+    for (const PieceTask* task : tasks) targets.append(task->pieces[0].rows->patch_targets);
+    const UserNumbers* numbers = get_user_numbers(automaton);
+    if (numbers != nullptr && !targets.empty()) numbers->map_states(targets);
+    for (std::span<const StateId> remaining = targets; const PieceTask* task : tasks) {
+      const TaskPiece& piece = task->pieces[0];
+      const Buffer<StateId> own_states = list_states(piece.location.first_state, piece.location.row_count);
+      const std::span<const StateId> states =
+          numbers == nullptr ? std::span(own_states) : task->get_column<StateId>(kUserStates);
+      if (states.size() != own_states.size())
+        fail_check("renumbering: a task has {} states, expected {}", states.size(), own_states.size());
+      const std::span<const StateId> patch_targets = remaining.first(piece.rows->patch_targets.size());
+      remaining = remaining.subspan(patch_targets.size());
       (automaton == kInternalInput ? totals_.internal_digests.input : totals_.internal_digests.output) +=
-          hash_piece(automaton, piece->location, *piece->rows,
-                     list_states(piece->location.first_state, row_count), remaining.first(row_count),
-                     remaining.subspan(row_count, patch_count));
-      remaining = remaining.subspan(row_count + patch_count);
+          hash_piece(automaton, piece.location, *piece.rows, own_states, states, patch_targets);
     }
   }
 
   const Shard& shard_;
   const RenumberingTask& task_;
-  CheckedColumn* user_states_;
-  CheckedColumn* user_output_states_;
   MultisetHasher hasher_;
-  std::vector<PieceRange> ranges_;
+  std::vector<Shape> shapes_;
   std::vector<RowSetCodec> codecs_;
+  std::array<std::vector<PieceLocation>, kAutomatonIndexes.size()> row_pieces_;
+  std::vector<std::vector<PieceLocation>> column_pieces_;
+  // A copy has none of these three.
+  std::optional<OutputLayout> layout_;
+  std::optional<UserNumbers> user_states_;
+  std::optional<UserNumbers> user_output_states_;
   Buffer<VerifiedPiece> output_pieces_;
   RenumberingTotals totals_;
 };
@@ -356,7 +472,7 @@ std::uint64_t verify_copy(const Shard& shard, const RenumberingTask& task) {
   std::uint64_t input_digest = digest_shape(shard.shape);
   verify::run_with_failure_propagation(shard, [&](const Shard& checked_shard) {
     verify::RenumberingCheck check(checked_shard, task,
-                                   std::array{&task.internal_input, &task.renumbering.user_input});
+                                   std::array{&task.internal_input, &task.renumbering.user_input}, {});
     check.add_rows();
     input_digest += check.compare_totals().input_checksum;
   });
@@ -369,14 +485,11 @@ VerifiedResult verify_renumbering(const Shard& shard, const RenumberingTask& tas
   verify::run_with_failure_propagation(shard, [&](const Shard& checked_shard) {
     const Renumbering& renumbering = task.renumbering;
     shard.report_step({"checking the state map"});
-    verify::CheckedColumn user_states(checked_shard, shard.shape, task.batch_state_count);
-    verify::CheckedColumn user_output_states(checked_shard, renumbering.internal_output.shape,
-                                             task.batch_state_count);
     verify::RenumberingCheck check(
         checked_shard, task,
         std::array{&task.internal_input, &renumbering.user_input, &renumbering.internal_output, &output},
-        &user_states, &user_output_states);
-    result.pieces.state_map = check.add_state_maps(state_map);
+        std::array{&renumbering.user_states, &renumbering.internal_state_map, &state_map});
+    result.pieces.state_map = check.add_state_maps();
     result.pieces.rows = check.add_rows();
     const verify::RenumberingTotals totals = check.compare_totals();
     result.digest = digest_shape(output.shape) + totals.output_digest;

@@ -7,6 +7,7 @@
 #include "engine/local_engine.h"
 #include "generate/generator.h"
 #include "renumber/order_choice.h"
+#include "rows/row_codec.h"
 #include "rows/row_digest.h"
 #include "rows/stored_automaton.h"
 #include "tests/engine/simulated_job.h"
@@ -194,10 +195,22 @@ class RenumberingCheckTest : public testing::Test {
     value = random() % 2 == 0 ? *other : std::exchange(*other, value);
   }
 
-  void mutate_rows(StoredAutomaton& stored) {
+  /// Keeps the ranges of the pieces, which the check requires of the internal output.
+  void edit_rows(StoredAutomaton& stored, const std::function<void(DenseRows&)>& edit) {
     Automaton automaton = load_automaton(store, stored);
-    mutate_values(random() % 4 == 0 ? automaton.rows.labels : automaton.rows.targets);
-    stored = store_automaton(store, automaton);
+    edit(automaton.rows);
+    DatasetWriter writer(store, Retention::kScratch);
+    PackedRows packed;
+    for (const PieceLocation& piece : read_piece_locations(store, stored.rows)) {
+      pack_rows(automaton.rows.copy_rows(piece.first_state, piece.row_count), packed);
+      writer.add_piece(piece.first_state, piece.row_count, encode_rows(packed, /*compress=*/false));
+    }
+    stored.rows = writer.take_segments();
+  }
+
+  void mutate_rows(StoredAutomaton& stored) {
+    edit_rows(stored,
+              [&](DenseRows& rows) { mutate_values(random() % 4 == 0 ? rows.labels : rows.targets); });
   }
 
   /// The first piece declares the first of the `window_counts`, and all others the second.
@@ -213,12 +226,15 @@ class RenumberingCheckTest : public testing::Test {
     checkpoint.quotient.output.rows = writer.take_segments();
   }
 
+  /// Keeps the ranges of the pieces, on which the digest of a state map depends.
   void edit_column(Dataset& column, const std::function<void(std::span<StateId>)>& edit) {
     Buffer<StateId> values = load_column<StateId>(store, column);
     edit(values);
     DatasetWriter writer(store, Retention::kScratch);
-    for (StateId state = 0; state < values.size(); ++state)
-      writer.add_piece(state, 1, encode_records(std::span(&values[state], 1)));
+    for (const PieceLocation& piece : read_piece_locations(store, column)) {
+      writer.add_piece(piece.first_state, piece.row_count,
+                       encode_records(std::span(values).subspan(piece.first_state, piece.row_count)));
+    }
     column = writer.take_segments();
   }
 
@@ -253,6 +269,18 @@ TEST_F(RenumberingCheckTest, RejectsAWrongValueInAnyDataset) {
     }
     ASSERT_NE(verify_checkpoint(mutant), "") << index;
   }
+}
+
+TEST_F(RenumberingCheckTest, AcceptsDatasetsThatAreStoredAgainWithoutAChange) {
+  Checkpoint copy = correct;
+  Renumbering& renumbering = copy.renumbering;
+  for (StoredAutomaton* stored :
+       {&renumbering.user_input, &copy.input, &renumbering.internal_output, &copy.quotient.output})
+    edit_rows(*stored, [](DenseRows& /*rows*/) {});
+  for (Dataset* column : {&renumbering.user_states, &renumbering.user_output_states,
+                          &renumbering.internal_state_map, &copy.quotient.state_map})
+    edit_column(*column, [](std::span<StateId> /*values*/) {});
+  EXPECT_EQ(verify_checkpoint(copy), "");
 }
 
 TEST_F(RenumberingCheckTest, RejectsAnIsomorphicOutputInAnotherNumbering) {
@@ -291,11 +319,8 @@ TEST_F(RenumberingCheckTest, RejectsWrongShapesAndLayouts) {
 
 TEST_F(RenumberingCheckTest, RejectsTheTranslationOfAnotherInternalResultThanTheVerifiedOne) {
   Checkpoint mutant = correct;
-  for (StoredAutomaton* stored : {&mutant.renumbering.internal_output, &mutant.quotient.output}) {
-    Automaton output = load_automaton(store, *stored);
-    std::ranges::fill(output.rows.labels, 7);
-    *stored = store_automaton(store, output);
-  }
+  for (StoredAutomaton* stored : {&mutant.renumbering.internal_output, &mutant.quotient.output})
+    edit_rows(*stored, [](DenseRows& rows) { std::ranges::fill(rows.labels, 7); });
   EXPECT_THAT(verify_checkpoint(mutant), HasSubstr("the internal output has digest"));
   mutant = correct;
   ++mutant.renumbering.internal_digests.state_map;

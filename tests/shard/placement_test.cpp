@@ -4,25 +4,12 @@
 
 #include <algorithm>
 
-#include "base/memory_store.h"
-#include "collective/in_process.h"
-#include "shard/state_mapping.h"
+#include "rows/ids.h"
 
 namespace dfamin {
 namespace {
 
 constexpr Shape kLargestShape{kMaxStateCount, 64, 0};
-
-TEST(Placement, OfAStateMappingHasTheSharesOfTheJob) {
-  const Placement placement({1U << 20, 2, 0}, std::array<Rank, 3>{1, kNoRank, 0}, {kFullShare, 5, 1});
-  MemoryStore store;
-  run_in_process(2, [&](Communicator& communicator) {
-    const Shard shard(communicator, store, placement);
-    const StateMapping mapping(shard, {1U << 19, 2, 0}, /*batch_size=*/1000);
-    EXPECT_NEAR(mapping.get_shard().local_state_count,
-                (shard.rank == 0 ? 1.0 : kFullShare) / (kFullShare + 1) * (1U << 19), 1U << 13);
-  });
-}
 
 TEST(Placement, GivesEachRankConsecutiveIndexesUpToTheStateLimit) {
   const Placement placement(kLargestShape, 7);

@@ -23,12 +23,24 @@ class OutputLayout {
 
   /// Requires that `output_state` is below the `state_count` of get_shape().
   OwnerRange find_owner(StateNumber output_state) const {
-    const std::uint32_t* bucket = &bucket_chunks_[output_state >> bucket_bits_];
-    const StateId* end = std::upper_bound(&chunk_ends_[bucket[0]], &chunk_ends_[bucket[1]], output_state);
-    return {placement_.locate_state(placement_.get_first_state(end - chunk_ends_.data())).rank, *end};
+    const std::size_t chunk = find_chunk(output_state);
+    return {placement_.locate_state(placement_.get_first_state(chunk)).rank, chunk_ends_[chunk]};
+  }
+
+  /// Returns the input state whose offset in its chunk is that of `output_state` in the range of this chunk.
+  /// Has the requirement of find_owner.
+  StateNumber find_slot(StateNumber output_state) const {
+    const std::size_t chunk = find_chunk(output_state);
+    return placement_.get_first_state(chunk) + output_state - (chunk == 0 ? 0 : chunk_ends_[chunk - 1]);
   }
 
  private:
+  std::size_t find_chunk(StateNumber output_state) const {
+    const std::uint32_t* bucket = &bucket_chunks_[output_state >> bucket_bits_];
+    return std::upper_bound(&chunk_ends_[bucket[0]], &chunk_ends_[bucket[1]], output_state) -
+           chunk_ends_.data();
+  }
+
   const Placement& placement_;
   Shape shape_;
   StateId start_state_ = 0;
