@@ -46,7 +46,9 @@ struct RefineOptions {
   std::uint32_t max_bitmap_rank_count = 256;
   /// Heavy blocks are spread in rounds in which a rank has more of their keys than this for one owner.
   std::uint32_t spread_key_count = 8192;
-  /// A round takes the tree path if the last one touched at most this many states per rank. 0 disables it.
+  /// An index round takes the tree path if the last one touched at most this many states per rank. A sweep
+  /// round announces up to 8 times as many new blocks per rank (sweep_split/announced_blocks.h). 0 disables
+  /// both.
   std::uint32_t narrow_state_count = 64;
 };
 

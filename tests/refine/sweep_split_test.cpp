@@ -9,6 +9,7 @@
 
 #include "base/memory_store.h"
 #include "collective/in_process.h"
+#include "tests/engine/faulty_communicator.h"
 
 namespace dfamin {
 namespace {
@@ -146,20 +147,8 @@ void split_on_rank(const RefineContext& context, std::span<const ModelState> sta
       });
 }
 
-void check_split(const std::vector<ModelState>& states, Rank rank_count, const RefineOptions& options,
-                 bool shares_memory) {
-  SplitModel model(states, std::ranges::max(states, {}, &ModelState::block).block + 1);
-  std::vector<StateOutcome> outcomes(states.size());
-  const Placement placement({kStateCount, 1, 0}, rank_count);
-  MemoryStore store;
-  run_in_process(rank_count, [&](Communicator& communicator) {
-    const Shard shard(communicator, store, placement, {.shares_memory = shares_memory});
-    InputRows rows;
-    Checkpoint checkpoint;
-    NullSink sink;
-    split_on_rank({shard, options, rows, checkpoint, sink}, states, model, outcomes);
-  });
-
+void check_outcomes(std::span<const ModelState> states, SplitModel& model,
+                    std::span<const StateOutcome> outcomes) {
   std::map<StateId, ChildIndex> child_indexes;       // By new block.
   std::map<StateId, std::set<ChildIndex>> children;  // By old block.
   for (StateId state = 0; state < states.size(); ++state) {
@@ -182,6 +171,27 @@ void check_split(const std::vector<ModelState>& states, Rank rank_count, const R
     EXPECT_EQ(*indexes.rbegin(), indexes.size()) << "block " << block;
 }
 
+/// Returns the number of collective operations.
+std::uint64_t check_split(const std::vector<ModelState>& states, Rank rank_count,
+                          const RefineOptions& options, bool shares_memory) {
+  SplitModel model(states, std::ranges::max(states, {}, &ModelState::block).block + 1);
+  std::vector<StateOutcome> outcomes(states.size());
+  const Placement placement({kStateCount, 1, 0}, rank_count);
+  MemoryStore store;
+  std::uint64_t operation_count = 0;
+  run_in_process(rank_count, [&](Communicator& inner) {
+    FaultyCommunicator communicator(inner, {});
+    const Shard shard(communicator, store, placement, {.shares_memory = shares_memory});
+    InputRows rows;
+    Checkpoint checkpoint;
+    NullSink sink;
+    split_on_rank({shard, options, rows, checkpoint, sink}, states, model, outcomes);
+    if (shard.rank == 0) operation_count = communicator.get_operation_count();
+  });
+  check_outcomes(states, model, outcomes);
+  return operation_count;
+}
+
 TEST(SweepSplit, NumbersManySmallBlocksByTheirLeastMembers) {
   check_split(make_states(10'000, 2, 1), 3, {.heavy_block_size = kHeavySize}, /*shares_memory=*/false);
 }
@@ -194,6 +204,31 @@ TEST(SweepSplit, NumbersEquallyInBatches) {
   const RefineOptions options{.heavy_block_size = kHeavySize, .batch_record_count = 2000};
   for (const bool shares_memory : {false, true})
     check_split(make_states(1000, 40, 2), 5, options, shares_memory);
+}
+
+TEST(SweepSplit, TakesTwoExchangesForFewNewBlocks) {
+  for (const bool shares_memory : {false, true}) {
+    for (const std::uint32_t sum_count : {1, 5}) {
+      EXPECT_EQ(
+          check_split(make_states(100, sum_count, 1), 5, {.heavy_block_size = kHeavySize}, shares_memory), 2);
+    }
+  }
+}
+
+// Between the two ends, some ranks announce their candidates in vain.
+TEST(SweepSplit, NumbersEquallyAtEachLimitOfTheAnnouncements) {
+  const std::vector<ModelState> states = make_states(300, 3, 1);
+  std::set<std::uint64_t> operation_counts;
+  for (const std::uint32_t limit : {0, 1, 8, 12, 16, 20, 24, 32, 64}) {
+    operation_counts.insert(check_split(states, 5,
+                                        {.heavy_block_size = kHeavySize, .narrow_state_count = limit},
+                                        /*shares_memory=*/false));
+  }
+  EXPECT_EQ(operation_counts, (std::set<std::uint64_t>{2, 4}));
+}
+
+TEST(SweepSplit, TakesOneExchangeWithoutKeys) {
+  EXPECT_EQ(check_split(std::vector<ModelState>(kStateCount), 3, {}, /*shares_memory=*/false), 1);
 }
 
 TEST(SectionCodec, RejectsEachTruncationOfASection) {

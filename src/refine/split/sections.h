@@ -12,10 +12,15 @@ void append_section(Bytes& message, const std::ranges::contiguous_range auto& re
   append_sized_bytes(message, encode_records(records));
 }
 
+/// Like read_sized_bytes, but returns no bytes at the end of a message.
+inline ByteSpan read_optional_bytes(ByteReader& reader) {
+  return reader.get_remaining().empty() ? ByteSpan() : read_sized_bytes(reader);
+}
+
 /// The sections after the end of a message are empty. Throws CorruptDataError.
 template <Serializable Record>
 void read_section(ByteReader& reader, Buffer<Record>& records) {
-  const ByteSpan section = reader.get_remaining().empty() ? ByteSpan() : read_sized_bytes(reader);
+  const ByteSpan section = read_optional_bytes(reader);
   records = section.empty() ? Buffer<Record>() : decode_records(section).reinterpret_as<Record>();
 }
 

@@ -1,8 +1,9 @@
-// A request has sections of local indexes. A reply has the retained states, the ChunkCounts, and the
-// positions.
+// A request has sections of local indexes. A reply has the positions, and an announcement the retained
+// states and the ChunkCounts.
 #include "refine/sweep_split/block_numbers.h"
 
 #include "refine/paths/ranked_bitmap.h"
+#include "refine/split/sections.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -28,15 +29,16 @@ void BlockNumbers::add_candidates(std::span<const SweepSubblock> subblocks) {
 
 void BlockNumbers::append_requests(std::span<Bytes> messages) {
   for (Rank rank = 0; rank < shard_.rank_count; ++rank)
-    messages[rank].append(std::exchange(requests_[rank], {}));
+    append_sized_bytes(messages[rank], std::exchange(requests_[rank], {}));
 }
 
-void BlockNumbers::answer_requests(std::span<ByteReader> requests, std::span<const PackedId> retained_states,
-                                   std::span<Bytes> replies) const {
+Bytes BlockNumbers::answer_requests(std::span<ByteReader> requests, std::span<const PackedId> retained_states,
+                                    std::span<Bytes> replies) const {
   Outbox<std::uint32_t> indexes(shard_.rank_count);
   Bitmap is_candidate(shard_.local_state_count);
   for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
-    while (!requests[rank].get_remaining().empty()) codec_.read_records(requests[rank], rank, indexes[rank]);
+    for (ByteReader reader(read_optional_bytes(requests[rank])); !reader.get_remaining().empty();)
+      codec_.read_records(reader, rank, indexes[rank]);
     for (const std::uint32_t index : indexes[rank]) {
       if (index >= shard_.local_state_count)
         throw CorruptDataError("a new block has a state beyond the shard");
@@ -56,19 +58,27 @@ void BlockNumbers::answer_requests(std::span<ByteReader> requests, std::span<con
     Buffer<std::uint32_t> positions = std::move(indexes[rank]);
     for (std::uint32_t& index : positions)
       index = candidates.get_rank(index) - first_ranks[index >> shard_.chunk_bits];
-    codec_.append_records(replies[rank], rank, retained_states);
-    codec_.append_records<ChunkCount>(replies[rank], rank, counts);
     codec_.append_records<std::uint32_t>(replies[rank], rank, positions);
   }
+  Bytes announcement;
+  append_section(announcement, retained_states);
+  append_section(announcement, counts);
+  return announcement;
 }
 
-StateCount BlockNumbers::read_replies(std::span<ByteReader> replies, BlockId next_block) {
+StateCount BlockNumbers::read_replies(std::span<ByteReader> replies, std::span<const Bytes> announcements,
+                                      BlockId next_block) {
   Buffer<PackedId> retained_states;
   Buffer<ChunkCount> counts;
+  Buffer<PackedId> rank_states;
+  Buffer<ChunkCount> rank_counts;
   positions_.resize(shard_.rank_count);
   for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
-    codec_.read_records(replies[rank], rank, retained_states);
-    codec_.read_records(replies[rank], rank, counts);
+    ByteReader announcement(announcements[rank]);
+    read_section(announcement, rank_states);
+    read_section(announcement, rank_counts);
+    retained_states.append(rank_states);
+    counts.append(rank_counts);
     codec_.read_records(replies[rank], rank, positions_[rank]);
     if (positions_[rank].size() != request_counts_[rank])
       throw CorruptDataError("a rank has numbered other blocks than those requested");

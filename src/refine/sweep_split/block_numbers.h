@@ -9,6 +9,8 @@
 // candidates have dropped out.
 #pragma once
 
+#include <numeric>
+
 #include "refine/sweep_split/section_codec.h"
 #include "refine/sweep_split/subblock_finder.h"
 
@@ -24,15 +26,21 @@ class BlockNumbers {
   /// Asks for the `subblocks` that have a child index.
   void add_candidates(std::span<const SweepSubblock> subblocks);
 
-  /// The requests must be the last part of the `messages`, as must the replies below.
+  std::size_t get_candidate_count() const {
+    return std::reduce(request_counts_.begin(), request_counts_.end());
+  }
+
+  /// Appends a section to each of the `messages`.
   void append_requests(std::span<Bytes> messages);
 
-  /// `retained_states` are the candidates that this rank withdraws, in ascending order.
-  void answer_requests(std::span<ByteReader> requests, std::span<const PackedId> retained_states,
-                       std::span<Bytes> replies) const;
+  /// `retained_states` are the candidates that this rank withdraws, in ascending order. Appends a
+  /// section to each of the `replies`, and returns the announcement that must travel with them.
+  Bytes answer_requests(std::span<ByteReader> requests, std::span<const PackedId> retained_states,
+                        std::span<Bytes> replies) const;
 
   /// Returns the number of new blocks of all ranks, which are numbered from `next_block`.
-  StateCount read_replies(std::span<ByteReader> replies, BlockId next_block);
+  StateCount read_replies(std::span<ByteReader> replies, std::span<const Bytes> announcements,
+                          BlockId next_block);
 
   /// Requires each candidate once, in the order of add_candidates. The result for a withdrawn one is
   /// arbitrary.

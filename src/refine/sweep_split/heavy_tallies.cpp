@@ -44,14 +44,15 @@ void HeavyTallies::set_decisions(const BlockLayout& layout, const Outbox<HeavyDe
   }
 }
 
-HeavyOutcome decide_heavy_blocks(const Outbox<HeavyTally>& tallies, BlockTable& block_table) {
+HeavyOutcome decide_heavy_blocks(const Outbox<HeavyTally>& tallies,
+                                 absl::FunctionRef<StateId&(BlockId)> get_size) {
   boost::unordered_flat_map<StateId, HeavyTally> totals;
   for (const Buffer<HeavyTally>& message : tallies) {
     for (const HeavyTally& tally : message) add_tally(totals.try_emplace(tally.block).first->second, tally);
   }
   HeavyOutcome outcome;
   for (auto& [block, total] : totals) {
-    StateId& size = block_table.get_size(BlockId(block));
+    StateId& size = get_size(BlockId(block));
     const bool has_remainder = size != total.touched_size;
     const StateCount retained_size =
         has_remainder ? size - total.touched_size : StateId{total.preferred_size};

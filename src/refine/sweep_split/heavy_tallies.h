@@ -34,6 +34,8 @@ class HeavyTallies {
  public:
   HeavyPosition add_subblock(const SweepKey& subblock);
 
+  BlockId get_block(HeavyPosition position) const { return entries_[position.tally].tally.block; }
+
   /// Returns the tallies by owner.
   Outbox<HeavyTally> list_tallies(const BlockLayout& layout, Rank rank_count) const;
 
@@ -67,7 +69,8 @@ struct HeavyOutcome {
   StateCount renumbered_size = 0;
 };
 
-/// Decides on the `tallies` of all ranks, and updates the sizes in `block_table`.
-HeavyOutcome decide_heavy_blocks(const Outbox<HeavyTally>& tallies, BlockTable& block_table);
+/// Decides on the `tallies` of all ranks, and updates the size that `get_size` returns for each block.
+HeavyOutcome decide_heavy_blocks(const Outbox<HeavyTally>& tallies,
+                                 absl::FunctionRef<StateId&(BlockId)> get_size);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

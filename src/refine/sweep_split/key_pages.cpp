@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "refine/sweep_split/announced_blocks.h"
 #include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -21,6 +22,8 @@ constexpr std::uint32_t kUncombinedPageCount = 3;
 /// So many consecutive blocks go the same way, because their keys compress well together.
 constexpr unsigned kHeavyRunBits = 4;
 constexpr unsigned kLightRunBits = 6;
+/// A rank with more heavy blocks than this many announcements may hold does not list them.
+constexpr std::size_t kListedAnnouncementCount = 8;
 
 std::uint32_t choose_slice_count(const Shard& shard, const RefineOptions& options) {
   const std::uint64_t max_state_count = std::uint64_t{shard.placement.get_max_owned_count()}
@@ -42,6 +45,7 @@ KeyPages::KeyPages(const Shard& shard, const RefineOptions& options, const Block
                                            kMinPageKeyCount, kMaxPageKeyCount),
                                 options.batch_record_count)),
       max_page_state_count_(options.batch_record_count),
+      max_heavy_block_count_(kListedAnnouncementCount * choose_announcement_limit(shard, options)),
       stream_sizes_(get_stream(slice_count_, 0) + 1, 0) {
   table_.reserve_keys(std::min<std::size_t>(max_page_key_count_, shard.local_state_count));
 }
@@ -83,10 +87,33 @@ void KeyPages::for_each_section(const Page& page, std::uint32_t slice, Rank rece
   }
 }
 
+void KeyPages::add_heavy_blocks(std::span<const SweepKey> keys) {
+  if (heavy_blocks_.size() > max_heavy_block_count_) return;
+  // Most keys find their block here. A light one counts as found, so that it takes no branch of its own.
+  constexpr unsigned kCacheBits = 12;
+  std::array<StateId, 1U << kCacheBits> cache;
+  cache.fill(kNoState);
+  for (const SweepKey& key : keys) {
+    StateId& entry = cache[hash_to_slot(key.block, kCacheBits)];
+    if (select_value(key.is_heavy(), key.block, entry) == entry) continue;
+    heavy_blocks_.insert(entry = key.block);
+    if (heavy_blocks_.size() > max_heavy_block_count_) return;
+  }
+}
+
+std::optional<Buffer<StateId>> KeyPages::list_heavy_blocks() const {
+  if (heavy_blocks_.size() > max_heavy_block_count_) return std::nullopt;
+  Buffer<StateId> blocks;
+  for (const StateId block : heavy_blocks_) blocks.push_back(block);
+  sort_keys(std::span(blocks));
+  return blocks;
+}
+
 void KeyPages::close_page() {
   if (page_state_count_ == 0) return;
   const std::size_t key_count = table_.get_keys().size();
   key_count_ += key_count;
+  add_heavy_blocks(table_.get_keys());
   touched_count_ += page_state_count_;
   if (uncombined_page_count_ != 0) {
     --uncombined_page_count_;
@@ -182,10 +209,9 @@ KeyPages::PageSlice KeyPages::encode_slice(const Page& page, std::uint32_t slice
   return result;
 }
 
-std::vector<Bytes> KeyPages::take_messages(SliceRange slices) {
-  std::vector<Bytes> messages(shard_.rank_count);
+void KeyPages::append_messages(SliceRange slices, std::span<Bytes> messages) {
   for (Rank receiver = 0; receiver < shard_.rank_count; ++receiver) {
-    std::size_t size = 1;  // For an empty trailer.
+    std::size_t size = messages[receiver].size() + 1;  // With an empty trailer.
     for (const Page& page : pages_) {
       for (std::uint32_t slice = slices.first; slice < slices.end; ++slice)
         size += page.slices[slice].byte_offsets[receiver + 1] - page.slices[slice].byte_offsets[receiver];
@@ -201,17 +227,19 @@ std::vector<Bytes> KeyPages::take_messages(SliceRange slices) {
             {sections.data() + offsets[receiver], sections.data() + offsets[receiver + 1]});
     }
   }
-  return messages;
 }
 
-void KeyPages::read_replies(SliceRange slices, std::span<ByteReader> replies) {
+void KeyPages::read_replies(SliceRange slices, std::span<ByteReader> replies,
+                            absl::FunctionRef<void(Rank, std::span<SweepAssignment>)> complete_section) {
   for (Page& page : pages_) {
     for (std::uint32_t slice = slices.first; slice < slices.end; ++slice) {
       const std::uint32_t first_key = page.key_offsets[get_stream(slice, 0)];
       Buffer<SweepAssignment> assignments(page.key_offsets[get_stream(slice + 1, 0)] - first_key);
       for (Rank receiver = 0; receiver < shard_.rank_count; ++receiver) {
         for_each_section(page, slice, receiver, [&](std::size_t first, std::size_t count) {
-          codec_.read_assignments(replies[receiver], receiver, {&assignments[first - first_key], count});
+          const std::span section(&assignments[first - first_key], count);
+          codec_.read_assignments(replies[receiver], receiver, section);
+          complete_section(receiver, section);
         });
       }
       page.slices[slice].assignments = store_.store_values(std::move(assignments));

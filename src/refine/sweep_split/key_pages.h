@@ -5,6 +5,8 @@
 // *slices*, so that equal keys, and all keys of a light block, share one.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "refine/block_layout.h"
 #include "refine/options.h"
 #include "refine/split/spill_store.h"
@@ -53,11 +55,17 @@ class KeyPages {
   LocalCount get_key_count() const { return key_count_; }
   LocalCount get_touched_count() const { return touched_count_; }
 
-  /// Returns the sections of the keys in `slices`, by receiver.
-  std::vector<Bytes> take_messages(SliceRange slices);
+  /// Returns the heavy blocks of the keys in ascending order, or nothing if the announcements of a round
+  /// could hardly have so many.
+  std::optional<Buffer<StateId>> list_heavy_blocks() const;
 
-  /// Reads a section of assignments for each section of take_messages. Throws CorruptDataError.
-  void read_replies(SliceRange slices, std::span<ByteReader> replies);
+  /// Appends the sections of the keys in `slices` to the `messages`, which are by receiver.
+  void append_messages(SliceRange slices, std::span<Bytes> messages);
+
+  /// Reads a section of assignments for each section of append_messages, and passes it to `complete_section`
+  /// with its sender. Throws CorruptDataError.
+  void read_replies(SliceRange slices, std::span<ByteReader> replies,
+                    absl::FunctionRef<void(Rank, std::span<SweepAssignment>)> complete_section);
 
   /// Calls `visit` with all touched states, and frees the pages. Requires the replies to all slices.
   void apply_assignments(PageVisitor visit);
@@ -82,6 +90,7 @@ class KeyPages {
   /// Calls `visit(first_key, key_count)` for the sections of `page` in `slice` that go to `receiver`.
   void for_each_section(const Page& page, std::uint32_t slice, Rank receiver, auto visit) const;
   void find_streams(std::span<const SweepKey> keys);
+  void add_heavy_blocks(std::span<const SweepKey> keys);
   void close_page();
   Buffer<std::uint32_t> sort_by_stream();
   PageSlice encode_slice(const Page& page, std::uint32_t slice);
@@ -95,6 +104,8 @@ class KeyPages {
   std::uint32_t slice_count_;
   std::size_t max_page_key_count_;
   std::size_t max_page_state_count_;
+  std::size_t max_heavy_block_count_;
+  boost::unordered_flat_set<StateId> heavy_blocks_;  ///< Incomplete above `max_heavy_block_count_`.
   std::vector<Page> pages_;
   LocalCount key_count_ = 0;
   LocalCount touched_count_ = 0;

@@ -53,4 +53,11 @@ struct SweepAssignment {
   std::uint8_t is_duplicate;  ///< Whether another key has the least member of the subblock.
 };
 
+/// Returns the assignment of a subblock of `weighted_size` that retains the number of its block.
+inline SweepAssignment assign_old_block(StateCount weighted_size, std::uint8_t is_duplicate = 0) {
+  return {StateId{kRootBlock}, 0, 0,
+          static_cast<std::uint8_t>(weighted_size == 1 ? SizeClass::kSingleton : SizeClass::kLight),
+          is_duplicate};
+}
+
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
