@@ -34,11 +34,12 @@ constexpr ClosureValue pass_value(ClosureValue value) {
 
 /// Returns source(x) for the members of `block`, which the last round created. `radius` is the least radius
 /// of the members. Two sources on one chain offer equal lengths: the tag lets the one with the greater radius
-/// pass through the other. Equal tags can only delay a split.
+/// pass through the other. Equal tags can only delay a split. Consecutive blocks mostly get consecutive tags,
+/// which compress.
 constexpr ClosureValue make_source_value(std::uint64_t block, Radius radius) {
   if (radius < kMinSourceRadius) return 0;
   return radius * kLengthUnit | std::min<std::uint32_t>(radius, 255) << 8 |
-         get_low_bits(mix_bits(block)) % 256;
+         get_low_bits(block + mix_bits(block / 256)) % 256;
 }
 
 }  // namespace dfamin
