@@ -12,7 +12,7 @@ constexpr std::uint32_t kSymbolCount = 16;
 /// Runs rounds of constant size. Each constructs its schedule from the checkpoint, as after a recovery.
 struct ScheduleRun {
   ScheduleRun(std::uint32_t round_count, std::uint64_t hash_block_count, auto add_votes,
-              std::uint64_t raised_count = 10) {
+              std::uint64_t raised_count = 10, std::uint64_t renumbered_size = 10) {
     Checkpoint checkpoint;
     for (std::uint32_t round = 0; round < round_count; ++round) {
       RuleSchedule schedule(checkpoint, /*state_count=*/1000);
@@ -24,8 +24,10 @@ struct ScheduleRun {
       if (schedule.needs_votes()) add_votes(round, schedule.get_ranking(), votes);
       const std::uint64_t new_block_count = is_hash ? hash_block_count : 10;
       const bool is_closure = rule && !is_hash;
-      predictions += schedule.expects_closure(is_closure ? raised_count : 0) ? 'C' : '?';
-      schedule.finish_round({new_block_count, raised_count, is_closure ? raised_count : 0}, votes);
+      const RoundOutcome outcome{new_block_count, raised_count, is_closure ? raised_count : 0,
+                                 renumbered_size};
+      predictions += schedule.expects_closure(outcome) ? 'C' : '?';
+      schedule.finish_round(outcome, votes);
       checkpoint.block_counts.push_back(checkpoint.progress.block_count += new_block_count);
       ++checkpoint.progress.round;
     }
@@ -55,6 +57,15 @@ TEST(RuleScheduleTest, SkipsTheClosureAfterAWideOne) {
       /*raised_count=*/501);
   EXPECT_EQ(run.kinds, "-C-CHC-HC-");
   EXPECT_EQ(run.predictions, "C?C?C??C??");
+}
+
+TEST(RuleScheduleTest, SkipsOneClosureAfterARuleHasRenumberedMostStates) {
+  const ScheduleRun run(
+      10, /*hash_block_count=*/100,
+      [](std::uint32_t, Ranking ranking, SymbolVotes& votes) { votes.add_vote(0, 1, 1, ranking); },
+      /*raised_count=*/10, /*renumbered_size=*/501);
+  EXPECT_EQ(run.kinds, "-C-CH-CH-C");
+  EXPECT_EQ(run.predictions, "C?C??C??C?");
 }
 
 TEST(RuleScheduleTest, PausesClosuresUntilAWordRepeats) {

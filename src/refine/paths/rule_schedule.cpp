@@ -49,14 +49,16 @@ bool RuleSchedule::allows_values() const {
   return schedule_.value_count <= 2 * (state_count_ + schedule_.change_count);
 }
 
-// The new blocks of a wide closure lie along the chains that it has passed. As sources, they would raise the
-// same states again, and hide the few blocks that have split for another reason.
-bool RuleSchedule::is_wide(std::uint64_t raised_count) const {
-  return raised_count > state_count_ / kStatesPerWideValue;
+// The new blocks of a wide closure or path hash cover most chains. As sources, they would raise the same
+// states again, and hide the few blocks that have split for another reason. A round without a rule is never
+// wide, so at most every second round loses its closure.
+bool RuleSchedule::is_wide(const RoundOutcome& outcome) const {
+  return std::max(outcome.raised_count, outcome.renumbered_size) > state_count_ / kStatesPerWideValue &&
+         choose_rule().has_value();
 }
 
-bool RuleSchedule::expects_closure(std::uint64_t raised_count) const {
-  if (!allows_values() || is_wide(raised_count)) return false;
+bool RuleSchedule::expects_closure(const RoundOutcome& outcome) const {
+  if (!allows_values() || is_wide(outcome)) return false;
   return !choose_lanes().empty() ||
          (!is_paused() && get_round() + 1 < std::max(schedule_.next_path_hash_round, kFirstHashRound));
 }
@@ -91,9 +93,9 @@ bool RuleSchedule::needs_votes() const {
 }
 
 void RuleSchedule::finish_round(const RoundOutcome& outcome, const SymbolVotes& votes) {
+  if (is_wide(outcome)) schedule_.plain_round = get_round() + 1;
   schedule_.change_count += outcome.change_count;
   schedule_.value_count += outcome.raised_count;
-  if (is_wide(outcome.raised_count)) schedule_.plain_round = get_round() + 1;
   if (!choose_lanes().empty()) {
     finish_path_hash(outcome.new_block_count);
   } else if (needs_votes()) {

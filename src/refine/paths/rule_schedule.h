@@ -9,8 +9,9 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 /// The totals of a round over all ranks.
 struct RoundOutcome {
   std::uint64_t new_block_count = 0;
-  std::uint64_t change_count = 0;  ///< The states that it has renumbered.
-  std::uint64_t raised_count = 0;  ///< The result of its Closure::solve_equation.
+  std::uint64_t change_count = 0;     ///< The states that it has renumbered.
+  std::uint64_t raised_count = 0;     ///< The result of its Closure::solve_equation.
+  std::uint64_t renumbered_size = 0;  ///< The weighted size of its new blocks.
 };
 
 /// Plans the round `checkpoint.progress.round`. All its state is in `checkpoint`, and depends on the input
@@ -24,9 +25,9 @@ class RuleSchedule {
   /// Returns nothing for a plain round.
   std::optional<RoundRule> choose_rule() const;
 
-  /// Predicts whether the next round has a closure, before the totals of this one but
-  /// RoundOutcome::raised_count are known.
-  bool expects_closure(std::uint64_t raised_count) const;
+  /// Predicts whether the next round has a closure, before the votes and RoundOutcome::change_count of this
+  /// one are known.
+  bool expects_closure(const RoundOutcome& outcome) const;
 
   /// Whether the round's closure uses closure/parent_sources.h: after a path hash that has split almost
   /// nothing.
@@ -42,7 +43,7 @@ class RuleSchedule {
   std::uint32_t get_round() const { return checkpoint_.progress.round; }
   bool is_paused() const { return get_round() < schedule_.closure_pause_end; }
   bool allows_values() const;
-  bool is_wide(std::uint64_t raised_count) const;
+  bool is_wide(const RoundOutcome& outcome) const;
   bool is_narrow(std::uint64_t new_block_count) const;
   std::uint64_t count_new_blocks(std::uint32_t round) const;
   /// The last earlier round with a path hash, or 0.

@@ -156,6 +156,7 @@ class SweepRounds {
       votes = count_votes(shard_, graph_, states_, regions_.get_weight_exponents(), schedule_.get_ranking());
     }
     shard_.report_step({"sending changes"});
+    RoundOutcome outcome{totals_.new_block_count, 0, raised_count, totals_.renumbered_size};
     std::vector<Summary> summaries;
     const auto exchange_messages = [&](Outbox<std::byte>& messages) {
       summaries =
@@ -163,13 +164,13 @@ class SweepRounds {
     };
     graph_.get_ghosts().push_values<ChildIndex, ChangeCodec>(
         states_.child_indexes, [&](Outbox<std::byte>& messages) {
-          if (!has_rules_ || !schedule_.expects_closure(raised_count)) return exchange_messages(messages);
+          if (!has_rules_ || !schedule_.expects_closure(outcome)) return exchange_messages(messages);
           closure_.emplace(regions_, states_).send_sources_with(messages, exchange_messages);
         });
     limit_work(sum_summaries(summaries, kPathValueCount));
     if (!has_rules_) return;
-    schedule_.finish_round({totals_.new_block_count, sum_summaries(summaries, kChangeCount), raised_count},
-                           votes);
+    outcome.change_count = sum_summaries(summaries, kChangeCount);
+    schedule_.finish_round(outcome, votes);
   }
 
   /// Makes the current round the last sweep round if these rounds do not suit the input.
