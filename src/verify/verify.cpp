@@ -139,7 +139,8 @@ Totals sweep_rows(const Context& context, LocalInput input, std::optional<Distin
   const OutputPieces output_pieces = locate_output_pieces(context);
   CertificateReader reader(context, output_pieces);
   PrefetchedPieces first_rows(context.shard.store, output_pieces.rows, choose_batch_bytes(context) / 4);
-  LocalCertificate certificate = reader.read_lineage();
+  const StripedLayout striped_layout(context.shard, context.layout);
+  LocalCertificate certificate = reader.read_lineage(striped_layout.get_striped_count());
   // Counting the children takes the most memory, so it precedes the member counts.
   std::optional<Splits> splits(std::in_place, context, certificate.get_origins(), output_pieces);
   Buffer<StateId> member_counts;
@@ -160,7 +161,7 @@ Totals sweep_rows(const Context& context, LocalInput input, std::optional<Distin
     return context.shard.memory.get_spare_bytes(used_bytes + certificate_bytes) / 2;
   };
   reader.read_records(certificate, get_spare_bytes(certificate.get_memory_size()));
-  const Ancestry ancestry(context, std::move(certificate));
+  const Ancestry ancestry(context, striped_layout, std::move(certificate));
   keys.emplace(context.shard, context.progress.get_saved_signatures().key_segments,
                get_spare_bytes(ancestry.get_memory_size()));
   first_rows.attach_pieces(tasks);

@@ -17,5 +17,6 @@ dfamin_add_test(verify
     mutations.cpp
     naive_checker.cpp
     progress_test.cpp
+    striped_layout_test.cpp
   LIBRARIES dfamin_generate verify_test_proofs
 )

@@ -100,8 +100,8 @@ class CertificateReader {
  public:
   CertificateReader(const Context& context, const OutputPieces& pieces);
 
-  /// Returns a certificate without records.
-  LocalCertificate read_lineage();
+  /// Returns a certificate without records, with room for `spare_count` more states.
+  LocalCertificate read_lineage(std::size_t spare_count);
 
   /// Follows read_lineage, and completes its result. Records beyond `max_memory_bytes` go to a scratch file.
   void read_records(LocalCertificate& certificate, std::size_t max_memory_bytes);

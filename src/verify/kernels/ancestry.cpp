@@ -79,15 +79,15 @@ AncestorRequest merge_duplicates(std::span<StateId> states, std::span<const Roun
 
 }  // namespace
 
-Ancestry::Ancestry(const Context& context, LocalCertificate certificate)
+Ancestry::Ancestry(const Context& context, const StripedLayout& layout, LocalCertificate certificate)
     : rules_(context.task.quotient.rules),
       // The last round only selects records.
       range_length_count_(context.task.quotient.rules.empty() ? 1 : 8),
       memory_size_(certificate.get_memory_size()),
-      certificate_(std::move(certificate)),
+      certificate_(layout.append_stripes(std::move(certificate))),
       shared_forest_(build_shared_forest(context, certificate_)),
-      lookup_(context.shard, std::bind_front(&OutputLayout::find_owner, &context.layout),
-              context.layout.get_ranges(), std::bind_front(&Ancestry::answer_request, this)) {}
+      lookup_(context.shard, std::bind_front(&StripedLayout::find_owner, &layout),
+              layout.get_ranges(), std::bind_front(&Ancestry::answer_request, this)) {}
 
 CheckedLookup::Message Ancestry::answer_request(std::span<const std::uint32_t> indexes,
                                                 std::span<const SearchDepth> range_codes) const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "verify/kernels/ancestor_forest.h"
-#include "verify/kernels/checked_lookup.h"
+#include "verify/kernels/striped_layout.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
@@ -19,8 +19,8 @@ struct ForestSelection {
 /// Gives any rank the ancestors and the records of any output states.
 class Ancestry {
  public:
-  /// Collective. Has the lifetime requirements of RankService.
-  Ancestry(const Context& context, LocalCertificate certificate);
+  /// Collective. Has the lifetime requirements of RankService. `layout` must outlive it.
+  Ancestry(const Context& context, const StripedLayout& layout, LocalCertificate certificate);
 
   /// Of this rank's share.
   std::size_t get_memory_size() const { return memory_size_; }

@@ -95,16 +95,20 @@ CheckedLookup::CheckedLookup(const Shard& shard, std::function<OwnerRange(StateI
       find_owner_(std::move(find_owner)),
       ranges_(ranges),
       answer_(std::move(answer)),
-      service_(shard.communicator, std::bind_front(&CheckedLookup::answer_request, this)) {}
+      service_(shard.communicator, std::bind_front(&CheckedLookup::answer_message, this)) {}
 
-Bytes CheckedLookup::answer_request(ByteSpan encoded) const {
-  auto [envelope, request] = read_message(encoded);
-  const std::uint64_t request_hash = envelope.is_encoded ? hash_message(request) : 0;
+Message CheckedLookup::answer_request(Message request) const {
   const auto states = std::move(request[0].bytes).reinterpret_as<StateId>();
   const auto arguments = std::move(request[1].bytes).reinterpret_as<SearchDepth>();
   if (!arguments.empty() && arguments.size() != states.size())
     throw CorruptDataError("a lookup has another number of arguments than of states");
-  Message reply = answer_(find_local_indexes(ranges_, states), arguments);
+  return answer_(find_local_indexes(ranges_, states), arguments);
+}
+
+Bytes CheckedLookup::answer_message(ByteSpan encoded) const {
+  auto [envelope, request] = read_message(encoded);
+  const std::uint64_t request_hash = envelope.is_encoded ? hash_message(request) : 0;
+  Message reply = answer_request(std::move(request));
   if (envelope.is_encoded) envelope.hash = hash_message(reply, request_hash);
   return write_message(envelope, std::move(reply));
 }
@@ -131,13 +135,14 @@ void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<con
   std::vector<Bytes> encoded(messages.size());
   std::vector<std::optional<std::uint64_t>> request_hashes(messages.size());
   for (Rank rank = 0; rank < messages.size(); ++rank) {
-    if (messages[rank][0].bytes.empty()) continue;
-    if (rank != shard_.rank && !shares_arrays(shard_)) request_hashes[rank] = hash_message(messages[rank]);
+    if (messages[rank][0].bytes.empty() || rank == shard_.rank) continue;
+    if (!shares_arrays(shard_)) request_hashes[rank] = hash_message(messages[rank]);
     encoded[rank] = write_message({request_hashes[rank].has_value()}, std::move(messages[rank]));
   }
   std::optional<std::vector<Bytes>> replies = service_.try_call_ranks(std::move(encoded));
   if (!replies) fail_after_other_rank();
   encoded = std::move(*replies);
+  if (Message& own = messages[shard_.rank]; !own[0].bytes.empty()) own = answer_request(std::move(own));
 
   std::vector<ColumnReaders> readers;
   for (Rank rank = 0; rank < messages.size(); ++rank) {

@@ -56,7 +56,8 @@ class CheckedLookup {
                      ReplyReader read_replies) const;
 
  private:
-  Bytes answer_request(ByteSpan encoded) const;
+  Message answer_request(Message request) const;
+  Bytes answer_message(ByteSpan encoded) const;
 
   const Shard& shard_;
   std::function<OwnerRange(StateId)> find_owner_;
