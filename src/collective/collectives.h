@@ -36,6 +36,19 @@ Delivery<Record> exchange_records(Communicator& communicator, Outbox<Record>& ou
   return delivery;
 }
 
+/// One exchange. Its `messages` are the `records` of each rank.
+template <Serializable Record>
+Delivery<Record> announce_records(Communicator& communicator, std::span<const Record> records,
+                                  const Summary& summary = {}) {
+  Delivery<std::byte> received = communicator.exchange_bytes(
+      std::vector<Bytes>(communicator.get_rank_count()), 0,
+      {.summary = summary, .announcement = std::as_bytes(records)});
+  Delivery<Record> delivery{.summaries = std::move(received.summaries)};
+  for (Bytes& announcement : received.announcements)
+    delivery.messages.push_back(std::move(announcement).reinterpret_as<Record>());
+  return delivery;
+}
+
 /// Frees each of `messages` once it is copied. Requires at least one.
 template <typename Record>
 Buffer<Record> concatenate_messages(std::vector<Buffer<Record>> messages) {

@@ -23,7 +23,7 @@ std::uint32_t hash_message(ByteSpan message, Rank source, Rank destination) {
 
 /// Starts every operation with an exchange whose route is always the same. A rank that has
 /// failed can therefore join the next operation without knowing which it is, and set the failure counter.
-/// Each exchange also confirms that the messages of the previous one arrived unchanged.
+/// Each exchange also confirms that the messages and announcements of the previous one arrived unchanged.
 class CheckedCommunicator : public Communicator {
  public:
   explicit CheckedCommunicator(Communicator& inner) : inner_(inner) {}
@@ -38,8 +38,9 @@ class CheckedCommunicator : public Communicator {
     summary[kBalanceCounter] = std::exchange(balance_, 0);
     for (Rank rank = 0; rank < messages.size(); ++rank)
       balance_ += hash_message(messages[rank], get_rank(), rank);
-    Delivery<std::byte> delivery =
-        inner_.exchange_bytes(std::move(messages), word_count, {.summary = summary});
+    balance_ += get_rank_count() * hash_message(options.announcement, get_rank(), kNoRank);
+    Delivery<std::byte> delivery = inner_.exchange_bytes(std::move(messages), word_count,
+                                                         {.summary = summary, .announcement = options.announcement});
     if (std::ranges::any_of(delivery.summaries, [](const Summary& summary) { return summary.back() != 0; })) {
       throw PeerFailure();
     }
@@ -47,6 +48,8 @@ class CheckedCommunicator : public Communicator {
       fail_check("an exchange delivered other messages than the ranks sent");
     for (Rank rank = 0; rank < delivery.messages.size(); ++rank)
       balance_ -= hash_message(delivery.messages[rank], rank, get_rank());
+    for (Rank rank = 0; rank < delivery.announcements.size(); ++rank)
+      balance_ -= hash_message(delivery.announcements[rank], rank, kNoRank);
     return delivery;
   }
 

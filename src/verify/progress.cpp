@@ -124,9 +124,8 @@ CheckProgress::CheckProgress(const Shard& shard, const VerificationTask& task, B
 
 std::pair<Totals, StateId> CheckProgress::reduce_totals(StateId position) {
   const std::uint64_t milliseconds = (task_.get_time() - last_save_time_) / std::chrono::milliseconds(1);
-  Outbox<Totals> outbox(shard_.rank_count, {totals});
   const Delivery<Totals> delivery =
-      exchange_records(shard_.communicator, outbox, {.summary = {position, milliseconds}});
+      announce_records<Totals>(shard_.communicator, {&totals, 1}, {position, milliseconds});
   unsaved_time_ = std::chrono::milliseconds(delivery.summaries[0][1]);
   Totals sum;
   for (const Buffer<Totals>& message : delivery.messages) sum += message[0];

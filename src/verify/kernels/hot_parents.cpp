@@ -47,13 +47,19 @@ void HotParents::find_hot_groups() {
     if (split_counts_[group] > max_cold_count) hot_groups_.push_back({group, split_counts_[group]});
   }
   split_counts_ = {};
-  outbox.assign(shard_.rank_count, hot_groups_);
-  hot_groups_ = concatenate_messages(exchange_records(shard_.communicator, outbox).messages);
+  hot_groups_ = concatenate_messages(announce_records<GroupCount>(shard_.communicator, hot_groups_).messages);
   std::ranges::sort(hot_groups_, {}, &GroupCount::group);
   for (const auto [group, split_count] : hot_groups_) {
     is_hot_[group] = true;
     offsets_.push_back(offsets_.back() + split_count);
   }
+}
+
+bool HotParents::has_hot_state(const Chunk& range) const {
+  const GroupCount* group =
+      std::ranges::lower_bound(hot_groups_, range.first_state >> group_bits_, {}, &GroupCount::group);
+  return range.state_count != 0 && group != hot_groups_.end() &&
+         StateNumber{group->group} << group_bits_ < range.first_state + range.state_count;
 }
 
 // The groups are laid end to end and cut into one range for each rank, so a rank needs the rows of few

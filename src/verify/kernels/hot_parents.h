@@ -23,6 +23,8 @@ class HotParents {
 
   bool is_hot(StateId parent) const { return is_hot_[parent >> group_bits_]; }
 
+  bool has_hot_state(const Chunk& range) const;
+
   /// Returns the rank that holds a split of a hot `parent`. The ranks get splits in proportion to their
   /// shares.
   Rank find_holder(StateId parent, std::uint32_t round) const;

@@ -14,9 +14,8 @@ OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_ma
       end_state = std::max<StateId>(end_state, output_state + 1);  // kNoState wraps to 0.
     own_ends.push_back(end_state);
   }
-  Outbox<StateId> ends(shard.rank_count, own_ends);
-  Delivery<StateId> delivery = exchange_records(shard.communicator, ends, {.summary = summary});
-  ends = std::move(delivery.messages);
+  const Delivery<StateId> delivery = announce_records<StateId>(shard.communicator, own_ends, summary);
+  const Outbox<StateId>& ends = delivery.messages;
   start_state_ = to_id(sum_summaries(delivery.summaries, 0));
 
   StateCount state_count = 0;

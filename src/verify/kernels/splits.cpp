@@ -81,35 +81,6 @@ Buffer<SplitCount> count_local_children(std::span<const LocalCertificate::Origin
   return counts;
 }
 
-/// Collective. Returns the splits that this rank holds, given its `counts` of children. Those of a parent
-/// that is not hot, but has children in many rounds, are first combined on ranks chosen by hash, so that its
-/// owner receives each once and not once per rank.
-Buffer<SplitCount> send_to_holders(const Context& context, const HotParents& hot_parents,
-                                   Buffer<SplitCount> counts) {
-  const Shard& shard = context.shard;
-  if (shard.rank_count == 1) return counts;
-  Outbox<SplitCount> direct(shard.rank_count);
-  Outbox<SplitCount> indirect(shard.rank_count);
-  for (Buffer<SplitCount>& message : direct) message.reserve(counts.size() / shard.rank_count * 9 / 8);
-  OwnerCursor owners(context.layout);
-  StateId previous_parent = kNoState;
-  std::size_t split_count = 0;
-  for (const SplitCount& split : std::exchange(counts, {})) {
-    split_count = std::exchange(previous_parent, split.parent) == split.parent ? split_count + 1 : 1;
-    if (hot_parents.is_hot(split.parent)) {
-      direct[hot_parents.find_holder(split.parent, split.round)].push_back(split);
-    } else if (split_count > kMaxDirectSplitCount) {
-      indirect[mix_bits(fold_pair(split.parent, split.round)) % shard.rank_count].push_back(split);
-    } else {
-      direct[owners.find_owner(split.parent)].push_back(split);
-    }
-  }
-  for (const SplitCount& split :
-       combine_counts(concatenate_messages(exchange_records(shard.communicator, indirect).messages)))
-    direct[context.layout.find_owner(split.parent).owner].push_back(split);
-  return combine_counts(concatenate_messages(exchange_records(shard.communicator, direct).messages));
-}
-
 /// Returns the sum of two results of combine_counts.
 Buffer<SplitCount> merge_counts(std::span<const SplitCount> left, std::span<const SplitCount> right) {
   Buffer<SplitCount> merged;
@@ -122,6 +93,70 @@ Buffer<SplitCount> merge_counts(std::span<const SplitCount> left, std::span<cons
   }
   merged.append({next, left.end()});
   return merged;
+}
+
+/// Returns the output pieces of this rank that have a hot state.
+Buffer<ParentPiece> list_hot_pieces(const Context& context, const HotParents& hot_parents,
+                                    const OutputPieces& pieces) {
+  Buffer<ParentPiece> hot_pieces;
+  for (const Chunk* chunk = context.shard.chunks.data(); const Chunk& range : context.layout.get_ranges()) {
+    if (hot_parents.has_hot_state(range)) hot_pieces.push_back({chunk->first_state, pieces.find_rows(range)});
+    ++chunk;
+  }
+  return hot_pieces;
+}
+
+/// Collective. Sends each of the ascending `splits` that is not hot to the owner of its parent, unless that is
+/// this rank. Returns the others, with those that it receives.
+Buffer<SplitCount> forward_to_owners(const Context& context, const HotParents& hot_parents,
+                                     Buffer<SplitCount> splits) {
+  const Shard& shard = context.shard;
+  Outbox<SplitCount> outbox(shard.rank_count);
+  OwnerCursor owners(context.layout);
+  SplitCount* end = splits.data();
+  for (const SplitCount split : splits) {
+    const Rank holder = hot_parents.is_hot(split.parent) ? shard.rank : owners.find_owner(split.parent);
+    if (holder == shard.rank) {
+      *end++ = split;
+    } else {
+      outbox[holder].push_back(split);
+    }
+  }
+  return merge_counts({splits.data(), end},
+                      combine_counts(concatenate_messages(exchange_records(shard.communicator, outbox).messages)));
+}
+
+/// Collective. Returns the splits that this rank holds, given its `counts` of children. Those of a parent
+/// that is not hot, but has children in many rounds, are first combined on ranks chosen by hash, so that its
+/// owner receives each once and not once per rank. Replaces `hot_pieces` by those of all ranks.
+Buffer<SplitCount> send_to_holders(const Context& context, const HotParents& hot_parents,
+                                   Buffer<SplitCount> counts, Buffer<ParentPiece>& hot_pieces) {
+  const Shard& shard = context.shard;
+  if (shard.rank_count == 1) return counts;
+  Outbox<SplitCount> outbox(shard.rank_count);
+  for (Buffer<SplitCount>& message : outbox) message.reserve(counts.size() / shard.rank_count * 9 / 8);
+  OwnerCursor owners(context.layout);
+  StateId previous_parent = kNoState;
+  std::size_t split_count = 0;
+  std::uint64_t indirect_count = 0;
+  for (const SplitCount& split : std::exchange(counts, {})) {
+    split_count = std::exchange(previous_parent, split.parent) == split.parent ? split_count + 1 : 1;
+    if (hot_parents.is_hot(split.parent)) {
+      outbox[hot_parents.find_holder(split.parent, split.round)].push_back(split);
+    } else if (split_count > kMaxDirectSplitCount) {
+      outbox[mix_bits(fold_pair(split.parent, split.round)) % shard.rank_count].push_back(split);
+      ++indirect_count;
+    } else {
+      outbox[owners.find_owner(split.parent)].push_back(split);
+    }
+  }
+  Delivery<SplitCount> delivery = exchange_records(
+      shard.communicator, outbox,
+      {.summary = {indirect_count}, .announcement = std::as_bytes(std::span(hot_pieces))});
+  hot_pieces = concatenate_messages(std::move(delivery.announcements)).reinterpret_as<ParentPiece>();
+  counts = combine_counts(concatenate_messages(std::move(delivery.messages)));
+  if (sum_summaries(delivery.summaries, 0) == 0) return counts;
+  return forward_to_owners(context, hot_parents, std::move(counts));
 }
 
 std::span<const SplitCount> select_splits(std::span<const SplitCount> splits, StateNumber first_parent,
@@ -147,10 +182,12 @@ Splits::Splits(const Context& context, std::span<const LocalCertificate::Origin>
     for (const SplitCount& split : first_counts) hot_parents.count_split(split.parent);
   }
   hot_parents.find_hot_groups();
+  Buffer<ParentPiece> hot_pieces;
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    if (slice + 1 == slice_count) hot_pieces = list_hot_pieces(context, hot_parents, pieces);
     Buffer<SplitCount> counts =
         send_to_holders(context, hot_parents,
-                        combine_counts(slice == 0 ? std::exchange(first_counts, {}) : count_slice(slice)));
+                        combine_counts(slice == 0 ? std::exchange(first_counts, {}) : count_slice(slice)), hot_pieces);
     if (hot_parents.has_hot_group()) {
       SplitCount* detached =
           std::stable_partition(counts.begin(), counts.end(),
@@ -162,31 +199,13 @@ Splits::Splits(const Context& context, std::span<const LocalCertificate::Origin>
   }
   splits_.shrink_to_fit();
   context.progress.totals.split_count = splits_.size() + detached_splits_.size();
-  if (hot_parents.has_hot_group()) list_detached_parts(context, pieces);
+  std::ranges::sort(hot_pieces, {}, &ParentPiece::first_input_state);
+  list_detached_parts(context, hot_pieces);
 }
 
-void Splits::list_detached_parts(const Context& context, const OutputPieces& pieces) {
-  const Shard& shard = context.shard;
-  Outbox<StateId> parents(shard.rank_count);
-  for (StateId previous = kNoState; const SplitCount& split : detached_splits_) {
-    if (std::exchange(previous, split.parent) != split.parent)
-      parents[context.layout.find_owner(split.parent).owner].push_back(split.parent);
-  }
-  const std::vector<Chunk>& ranges = context.layout.get_ranges();
-  const auto get_end_state = [](const Chunk& range) { return range.first_state + range.state_count; };
-  Outbox<ParentPiece> replies;
-  for (const Buffer<StateId>& message : exchange_records(shard.communicator, parents).messages) {
-    Buffer<ParentPiece>& reply = replies.emplace_back();
-    for (StateId end_state = 0; const StateId parent : message) {
-      if (parent < end_state) continue;
-      const auto range = std::ranges::upper_bound(ranges, parent, {}, get_end_state);
-      end_state = get_end_state(*range);
-      reply.push_back({shard.chunks[range - ranges.begin()].first_state, pieces.find_rows(*range)});
-    }
-  }
-  const std::size_t max_count = kMaxPartSplitsPerRow << shard.chunk_bits;
-  for (const ParentPiece& piece :
-       concatenate_messages(exchange_records(shard.communicator, replies).messages)) {
+void Splits::list_detached_parts(const Context& context, std::span<const ParentPiece> pieces) {
+  const std::size_t max_count = kMaxPartSplitsPerRow << context.shard.chunk_bits;
+  for (const ParentPiece& piece : pieces) {
     for (auto splits = select_splits(detached_splits_, piece.rows.first_state, piece.rows.row_count);
          !splits.empty(); splits = splits.subspan(detached_parts_.back().splits.size()))
       detached_parts_.push_back({piece, splits.first(std::min(splits.size(), max_count))});

@@ -41,8 +41,8 @@ class Splits {
   std::span<const DetachedPart> get_detached_parts() const { return detached_parts_; }
 
  private:
-  /// Collective.
-  void list_detached_parts(const Context& context, const OutputPieces& pieces);
+  /// `pieces` ascend, and include those of all detached splits.
+  void list_detached_parts(const Context& context, std::span<const ParentPiece> pieces);
 
   Buffer<SplitCount> splits_;
   Buffer<SplitCount> detached_splits_;
