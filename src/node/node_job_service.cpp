@@ -112,7 +112,7 @@ class NodeJobService : public JobService {
     const Job job =
         read_job(node_.etcd, name, options.job_id != 0 ? options.job_id : options.observed_job_id);
     reject_unreadable_job(name, job.id, Readability::kLost);
-    Job sealed_job = seal_job(node_, status_poller_, stores_, job, options);
+    Job sealed_job = seal_job(node_, status_poller_, stores_, labels_, job, options);
     if (options.changes_priority) change_priority(sealed_job, options.priority);
     return report_current_job(std::move(sealed_job));
   }

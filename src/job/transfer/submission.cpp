@@ -103,8 +103,8 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, Reques
 }
 
 /// Updates `job`, also if it throws.
-void seal_identified_input(const NodeContext& node, StatusPoller& poller, RequestStores& stores, Job& job,
-                           const SubmitOptions& options) {
+void seal_identified_input(const NodeContext& node, StatusPoller& poller, RequestStores& stores,
+                           const LabelChecker& labels, Job& job, const SubmitOptions& options) {
   const JobKeys keys(job.name);
   const std::optional<std::string> symbol_hash =
       identify_input(job, options.get_input(),
@@ -125,6 +125,7 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
     record.state = JobState::kQueued;
     record.specification = admit_job(node, poller, stores, job, parts,
                                      adopts_tables ? *symbol_hash : job.symbol_hash, options.min_id_width);
+    labels.require_known_labels(job, parts, adopts_tables ? *symbol_hash : job.symbol_hash);
     record.specification.input_digest = input_digest;
     record.specification.has_input_digest = true;
     record.specification.has_metadata_segments =
@@ -166,13 +167,13 @@ void require_admission(const NodeContext& node, StatusPoller& poller, RequestSto
   admit_job(node, poller, stores, job, parts, symbol_hash, IdWidth::k32);
 }
 
-Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, Job job,
-             const SubmitOptions& options) {
+Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, const LabelChecker& labels,
+             Job job, const SubmitOptions& options) {
   const auto record_refusal = [&](const std::exception& error) {
     write_refusal(node.etcd, job, {.reason = error.what(), .is_submission = true});
   };
   try {
-    seal_identified_input(node, poller, stores, job, options);
+    seal_identified_input(node, poller, stores, labels, job, options);
   } catch (const InvalidInputError& error) {
     if (options.expected_symbol_hash) mark_refused_symbols(node.etcd, job, *options.expected_symbol_hash);
     record_refusal(error);

@@ -3,7 +3,7 @@
 #include "api/job_service.h"
 #include "job/records/part_table.h"
 #include "job/scheduler/status_poller.h"
-#include "job/transfer/request_stores.h"
+#include "job/transfer/label_checker.h"
 
 namespace dfamin {
 
@@ -14,7 +14,7 @@ void require_admission(const NodeContext& node, StatusPoller& poller, RequestSto
 /// Queues `job` if its parts cover all states, are the input that `options` identify and are readable, and it
 /// fits the cluster. Returns an already sealed job of that input as is. Records a refusal in the job's
 /// status.
-Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, Job job,
-             const SubmitOptions& options);
+Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, const LabelChecker& labels,
+             Job job, const SubmitOptions& options);
 
 }  // namespace dfamin

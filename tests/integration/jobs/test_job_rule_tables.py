@@ -225,6 +225,14 @@ def test_nodes_share_the_check_of_a_sparse_label_table(cluster, job_name, tmp_pa
         assert not missing_label or f"lacks label {missing_label} of" in process.stderr
 
 
+def test_seal_checks_the_labels_that_no_client_has_checked(cluster, job_name, tmp_path):
+    first, second = write_labeled_parts(tmp_path)
+    job = [job_name, *create_job(cluster, job_name)]
+    cluster.run("upload", *job, first, *LABELS)
+    run_old_client(cluster, "upload", *job, second, release="0.5.0")
+    assert "lacks label 2 of state 1" in cluster.run("submit", *job, exit_code=2).stderr
+
+
 @pytest.mark.parametrize(("upload", "tables"), [(["input.dfa", *CLASSES], CLASSES),
                                                 (["abcd.att"], ["--symbol-table", "abcd.table"])],
                          ids=["tables", "names"])
