@@ -156,6 +156,15 @@ void LocalMember::restart_process() {
 
 void LocalMember::replace_database(const ImportSource& prepare_import) {
   namespace fs = std::filesystem;
+  // The last step writes there, and a failure after the promises would leave the cluster without an etcd.
+  try {
+    const fs::path probe_file = config_.runtime_directory / "import-probe";
+    write_file_atomically(probe_file, "probe");
+    fs::remove(probe_file);
+  } catch (const std::system_error& error) {
+    throw UnavailableError(
+        fmt::format("{}; if the runtime directory was deleted, restart the node", error.what()));
+  }
   kill_process();  // A leader would first try to hand over.
   stop_process();
   const absl::Cleanup remove_import = [this] {

@@ -50,6 +50,17 @@ def test_failed_start_of_the_new_etcd_leaves_the_old_one_working(tmp_path):
         wait_until(lambda: cluster.get_job_code("job", 0) == 404)
 
 
+def test_nodes_without_a_runtime_directory_leave_etcd_working(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        for node_id in range(3):
+            (cluster.get_machine(node_id) / "run").rename(tmp_path / "run")
+            wait_until(lambda: shutil.rmtree(tmp_path / "run", ignore_errors=True)
+                       or not (tmp_path / "run").exists())  # The node may be writing a file.
+        assert "restart the node" in cluster.run_operator("recover", exit_code=1).stderr
+        wait_until(lambda: cluster.get_job_code("job", 0) == 404)
+
+
 def test_nodes_that_cannot_start_etcd_leave_the_rebuild_to_a_later_one(tmp_path):
     with MachineCluster(tmp_path, 7) as cluster:
         cluster.wrap_etcd(range(6), FAILING_IMPORT_SCRIPT)
