@@ -21,7 +21,7 @@ constexpr auto kPausePerNode = 25ms;
 std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node_ids) {
   std::vector<std::string> names;
   for (const NodeId node_id : node_ids) {
-    const bool is_down = !view.nodes.contains(node_id) || !view.nodes.at(node_id).alive;
+    const bool is_down = !view.nodes.contains(node_id) || !view.nodes.at(node_id).is_running();
     names.push_back(fmt::format("node {}{}", node_id, is_down ? " (down)" : ""));
   }
   return names.empty() ? "the other nodes" : join_names(std::move(names));
@@ -49,7 +49,7 @@ bool is_in_member_list(EtcdClient& etcd, NodeId node_id) {
 std::string describe_remaining_membership(const ClusterView& view) {
   std::set<NodeId> down_nodes;
   for (const auto& [node_id, node] : view.nodes) {
-    if (node.is_member() && !node.alive) down_nodes.insert(node_id);
+    if (node.is_member() && !node.is_running()) down_nodes.insert(node_id);
   }
   return "it is still a member" +
          (down_nodes.empty() ? ""
@@ -85,7 +85,7 @@ void NodeDrainer::drain_nodes() {
     if (!node.removed || node.drained) continue;
     // Up to release 0.3.0, only the key under kDrainedPrefix was written.
     if (node_.etcd.get_key(make_node_key(kDrainedPrefix, node_id))) return mark_drained(*view, node_id);
-    if (node.data_loss_accepted && !node.alive) {
+    if (node.data_loss_accepted && !node.is_running()) {
       if (finish_drain(*view, node_id, {})) return;
     } else {
       draining_nodes.push_back(node_id);

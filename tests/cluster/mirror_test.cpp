@@ -1,4 +1,6 @@
+#include "base/hash.h"
 #include "cluster/membership/mirror_relay.h"
+#include "cluster/membership/records.h"
 #include "net/rpc.h"
 #include "tests/cluster/test_cluster.h"
 #include "tests/support/test_network.h"
@@ -52,6 +54,23 @@ TEST_F(MirrorRelayTest, SendsTheWholeSnapshotIfItDoesNotKnowADeletion) {
   publish_snapshot(advance_snapshot({}, {{"kept", 1}}, 9));
   const MirrorSnapshot known = advance_snapshot({}, {{"kept", 1}, {"deleted", 2}}, 2);
   EXPECT_EQ(list_keys(poll_snapshot(known).snapshot.value()), (Revisions{{"kept", 1}}));
+}
+
+TEST_F(MirrorRelayTest, SnapshotOfTheLargestClusterTakesFewBytesPerNode) {
+  constexpr NodeId kNodeCount = 1000;
+  MirrorSnapshot::Entries entries;
+  for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+    const NodeInfo node{
+        {node_id, fmt::format("host-{}", node_id)}, "zone", 2, 1 << 30, mix_bits(node_id) >> 11, "0.6.0"};
+    const std::string key = make_node_key(kNodePrefix, node_id);
+    entries[key] = {key, nlohmann::json(node).dump(), /*create_revision=*/1, /*mod_revision=*/1};
+  }
+  const MirrorSnapshot snapshot = MirrorSnapshot().make_successor(entries, 1);
+  publish_snapshot(snapshot);
+  EXPECT_EQ(poll_snapshot({}).snapshot.value().get_version().digest, snapshot.get_version().digest);
+  const std::uint64_t received_bytes = network_.get_transport(1).get_total_traffic().bytes_received;
+  EXPECT_LT(received_bytes, 40 * kNodeCount);
+  EXPECT_GT(encode_message(snapshot.list_changes(0)).size(), 5 * received_bytes);
 }
 
 TEST_F(MirrorRelayTest, RepairsADroppedEventAtTheSameRevision) {

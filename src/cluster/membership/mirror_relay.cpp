@@ -1,5 +1,6 @@
 #include "cluster/membership/mirror_relay.h"
 
+#include "automaton/zstd_frame.h"
 #include "net/rpc.h"
 
 namespace dfamin {
@@ -24,6 +25,12 @@ struct PollReply {
   std::optional<MirrorChanges> changes;
 };
 
+Bytes compress_reply(const PollReply& reply) {
+  Bytes compressed;
+  compress_frame(encode_message(reply), /*level=*/1, compressed);
+  return compressed;
+}
+
 PollReply call_relay(Transport& transport, NodeId relay, const PollRequest& request,
                      const std::stop_token& stop_token) {
   std::future<Bytes> reply = transport.call_method(
@@ -31,7 +38,7 @@ PollReply call_relay(Transport& transport, NodeId relay, const PollRequest& requ
   while (reply.wait_for(100ms) != std::future_status::ready) {
     if (stop_token.stop_requested()) throw UnavailableError("the node is shutting down");
   }
-  return decode_message<PollReply>(reply.get());
+  return decode_message<PollReply>(decompress_frame(reply.get(), kMaxMessageSize));
 }
 
 }  // namespace
@@ -51,21 +58,27 @@ MirrorRelay::~MirrorRelay() { transport_.unregister_handler(kPollMirrorMethod); 
 void MirrorRelay::publish_snapshot(std::shared_ptr<const MirrorSnapshot> snapshot) {
   const std::lock_guard lock(mutex_);
   snapshot_ = std::move(snapshot);
+  cached_replies_.clear();
   std::erase_if(polls_, std::bind_front(&MirrorRelay::try_answer_poll, this));
 }
 
 void MirrorRelay::expire_polls(bool is_current) {
   const std::lock_guard lock(mutex_);
-  is_current_ = is_current;
+  if (std::exchange(is_current_, is_current) != is_current) cached_replies_.clear();
   std::erase_if(polls_, std::bind_front(&MirrorRelay::try_answer_poll, this));
 }
 
-bool MirrorRelay::try_answer_poll(const Poll& poll) const {
+bool MirrorRelay::try_answer_poll(const Poll& poll) {
   const bool has_changes = snapshot_->get_version().supersedes(poll.known_version);
   if (!has_changes && is_current_ && Clock::now() < poll.deadline) return false;
-  PollReply reply{is_current_};
-  if (has_changes) reply.changes = snapshot_->list_changes(poll.known_version.revision);
-  poll.responder.send_reply(encode_message(reply));
+  if (!has_changes) {
+    poll.responder.send_reply(compress_reply({is_current_}));
+    return true;
+  }
+  const Revision known_revision = poll.known_version.revision;
+  Bytes& reply = cached_replies_[known_revision];
+  if (reply.empty()) reply = compress_reply({is_current_, snapshot_->list_changes(known_revision)});
+  poll.responder.send_reply(Bytes(ByteSpan(reply)));
   return true;
 }
 

@@ -33,13 +33,16 @@ class MirrorRelay {
   };
 
   /// Requires that `mutex_` is held. Returns false if the poll must wait.
-  bool try_answer_poll(const Poll& poll) const;
+  bool try_answer_poll(const Poll& poll);
 
   Transport& transport_;
   std::mutex mutex_;  ///< Guards the members below.
   std::shared_ptr<const MirrorSnapshot> snapshot_ = std::make_shared<MirrorSnapshot>();
   bool is_current_ = false;
   std::vector<Poll> polls_;
+  /// The compressed replies with changes, by the known revision. After a rebuild of etcd, all nodes ask one
+  /// relay for its whole snapshot.
+  std::map<Revision, Bytes> cached_replies_;
 };
 
 struct RelayReply {
