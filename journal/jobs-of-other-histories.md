@@ -54,5 +54,13 @@ a job that the other history has accepted, and an ID of an earlier release may b
 
 - **A fork's outdated answers.** No fix is possible: [its nodes have the same disks and messages as in a run without the growth](bugs/etcd/rollback-before-growth-serves-alone.md).
 - **Two accepted jobs with one ID** cannot exist at once, because the ID is in the checksums of their fragments. Nothing is lost: the second returns when the first is deleted.
-- **A deletion that a recovery of 0.3.0 took back** in the later voters' databases brings the job back as `lost`. A fork that never had the job lacks it in the same way, so its absence proves nothing.
+- **A deletion that a recovery of 0.3.0 took back** in the later voters' databases brings the job back as `lost`. A fork that never had the job lacks it in the same way, so its absence proves nothing. No data is lost. We looked for other evidence:
+
+  | evidence | why not |
+  | --- | --- |
+  | etcd's own tombstone in the survivor's database | The compaction removes it after five minutes. |
+  | a later job that both databases have | The later voters' database can also be the one that is discarded, and lack a creation. Only the IDs of that job then tell the two apart, and no checksum covers them. There may also be no later job. |
+  | the job's data is `lost` | So is that of a job whose disks have failed, or are not mounted yet. |
+
+  Each would sometimes delete the record of an accepted job, to spare the repetition of a `delete`.
 - **The logs of a fork and of the later voters** can still merge if the two sides cannot reach each other when both start with the new release, and then meet in the seconds before either has rebuilt etcd. No test reaches that window.
