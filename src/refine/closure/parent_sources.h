@@ -10,8 +10,10 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// Collective: four exchanges, in which each rank receives about 3 bytes for each block that the last round
-/// has split. Sets the `source_radii` of the states that remain in those blocks, as for a new block.
-void add_parent_sources(const Shard& shard, std::span<const Radius> radii, SweepStates& states);
+/// Collective: two exchanges if no rank has members of more than `announcement_limit` blocks that the last
+/// round has split, and otherwise up to four, in which each rank receives about 6 bytes for each such block.
+/// Sets the `source_radii` of the states that remain in those blocks, as for a new block.
+void add_parent_sources(const Shard& shard, std::span<const Radius> radii, std::size_t announcement_limit,
+                        SweepStates& states);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -6,6 +6,7 @@
 #include "refine/paths/rule_schedule.h"
 #include "refine/rounds/sweep_partition.h"
 #include "refine/sweep/change_codec.h"
+#include "refine/sweep_split/announced_blocks.h"
 #include "refine/sweep_split/sweep_split.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -52,7 +53,8 @@ class SweepRounds {
     } else if (schedule_.needs_parent_sources()) {
       shard_.report_step({"closure"});
       closure_.reset();
-      add_parent_sources(shard_, regions_.get_radii(), states_);
+      add_parent_sources(shard_, regions_.get_radii(), choose_announcement_limit(shard_, context_.options),
+                         states_);
     }
     partition_.store_parent_blocks();
     KeyPages keys(shard_, context_.options, partition_.get_block_table().get_layout(), hash_, store_);
