@@ -140,7 +140,7 @@ TEST(FollowPaths, FindsOuterPositions) {
             ASSERT_TRUE(is_outer_root || outer[state].root == outer.at(parents[state]).root) << state;
             ASSERT_EQ(outer[state].depth, is_outer_root ? 0 : outer[parents[state]].depth + 1) << state;
             if (parents[state] == kNoState) continue;
-            ASSERT_GE(get_priority(outer[state].root), get_priority(state)) << state;
+            ASSERT_GE(get_priority(outer[state].root), get_priority(parents[state])) << state;
             ASSERT_GE(get_priority(outer[state].root), get_priority(outer[parents[state]].root)) << state;
           }
           outer.assign(kStateCount, {kNoState, 0});

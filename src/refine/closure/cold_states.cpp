@@ -13,34 +13,57 @@ constexpr std::uint64_t kMaxEdgesPerState = 4;
 constexpr unsigned kGradeCount = 3;
 
 /// A predecessor that a state may choose as its parent, or 0. From the lowest bit: the low half of the
-/// predecessor, whether it is a fork, its priority in 7 bits, and its high half. That order suits PairCodec.
+/// predecessor, two flags, its priority in 7 bits, and its high half. That order suits PairCodec.
 using Candidate = std::uint64_t;
 
 constexpr Candidate kForkFlag = Candidate{1} << 32;
-constexpr unsigned kPriorityShift = 33;
-constexpr unsigned kHighHalfShift = 40;
+constexpr Candidate kHasHotFlag = Candidate{1} << 33;  ///< Any of the compared predecessors is hot.
+constexpr unsigned kPriorityShift = 34;
+constexpr unsigned kHighHalfShift = 41;
 constexpr std::uint64_t kPriorityMask = 127;
-/// Of a hot predecessor, which counts as a fork, plus its degree width; but 0 if that is 0. That of a cold
-/// one is its edge count, plus kPrecedesPriority if it precedes the state. So a breadth-first or depth-first
-/// numbering gives no cycles, which would triple the exchanges of find_tree_positions.
-constexpr std::uint64_t kHotPriority = 63;
-constexpr std::uint64_t kPrecedesPriority = 16;
+/// Of a hot predecessor, plus its degree width. That of a cold one is its edge count. One without
+/// predecessors has 0.
+constexpr std::uint64_t kHotPriority = 16;
+/// Is added to a nonzero priority if the predecessor precedes the state. So a breadth-first or depth-first
+/// numbering gives no cycles, and an approximate one few.
+constexpr std::uint64_t kPrecedesPriority = 64;
 
 constexpr Candidate make_candidate(std::uint64_t state, std::uint64_t priority, bool is_fork) {
-  return state >> 32 << kHighHalfShift | priority << kPriorityShift | (is_fork ? kForkFlag : 0) |
-         get_low_bits(state);
+  return state >> 32 << kHighHalfShift | priority << kPriorityShift |
+         (priority > kHotPriority ? kHasHotFlag : 0) | (is_fork ? kForkFlag : 0) | get_low_bits(state);
 }
 
 constexpr std::uint64_t get_state(Candidate candidate) {
   return candidate >> kHighHalfShift << 32 | get_low_bits(candidate);
 }
 
+constexpr std::uint64_t get_priority(Candidate candidate) {
+  return candidate >> kPriorityShift & kPriorityMask;
+}
+
+constexpr Candidate add_precedence(Candidate candidate, StateId target) {
+  const bool precedes = select_value(get_priority(candidate) != 0, get_state(candidate), UINT64_MAX) < target;
+  return candidate + select_value(precedes, kPrecedesPriority << kPriorityShift, 0);
+}
+
+constexpr std::uint64_t get_order(Candidate candidate) {
+  return select_value(candidate != 0,
+                      (get_priority(candidate) << 48) + ((std::uint64_t{1} << 47) - get_state(candidate)), 0);
+}
+
 constexpr Candidate choose_candidate(Candidate left, Candidate right) {
-  const auto get_order = [](Candidate candidate) {
-    return ((candidate >> kPriorityShift & kPriorityMask) << 48) +
-           ((std::uint64_t{1} << 47) - get_state(candidate));
-  };
-  return select_value(get_order(left) > get_order(right), left, right);
+  return select_value(get_order(left) > get_order(right), left, right) | ((left | right) & kHasHotFlag);
+}
+
+/// Like choose_candidate, for an `offer` of a higher state than `old`, or 0. Neither has kPrecedesPriority
+/// yet. Most offers do not need the state of `target`, which is slow to find.
+inline Candidate choose_local_candidate(const Ghosts& ghosts, Slot target, Candidate old, Candidate offer) {
+  Candidate result = select_value(old == 0, offer, old);
+  if (get_priority(offer) > get_priority(result)) [[unlikely]] {
+    const StateId state = ghosts.get_state(target);
+    if (get_order(add_precedence(offer, state)) > get_order(add_precedence(old, state))) result = offer;
+  }
+  return result | ((old | offer) & kHasHotFlag);
 }
 
 /// Sets `weight_exponents`, `degree_widths`, and `edge_counts` for the states within `max_predecessor_count`.
@@ -93,25 +116,28 @@ Buffer<std::uint8_t> publish_cold_flags(const SweepGraph& graph, StateCount stat
   return grades;
 }
 
-std::uint64_t get_priority(const ColdStates& states, std::size_t index) {
-  if (states.edge_counts[index] != 0) return states.edge_counts[index];
-  return states.degree_widths[index] == 0 ? 0 : kHotPriority + states.degree_widths[index];
+std::uint64_t compute_priority(const ColdStates& states, std::size_t index) {
+  const std::uint64_t width = states.degree_widths[index];
+  return select_value<std::uint64_t>(states.edge_counts[index] != 0, states.edge_counts[index],
+                                     width == 0 ? 0 : kHotPriority + width);
 }
 
 /// Offers the rows of `chunk` to their hot targets. A row has many, so a cold one considers only its patches,
 /// and so does a hot one whose reference has at least its priority.
-void add_hot_candidates(const SweepGraph& graph, const Chunk& chunk, const ColdStates& states,
-                        std::span<const std::uint8_t> cold_flags, std::span<Candidate> candidates) {
-  const auto get_row_priority = [&](RowOffset row) { return get_priority(states, chunk.first_index + row); };
-  const auto is_hot = [&](Slot slot) { return cold_flags[slot] == 0; };
-  const auto add_candidate = [&](RowOffset row, Slot target) {
-    if (!is_hot(target) || target == chunk.first_index + row) return;
-    candidates[target] = choose_candidate(
-        candidates[target], make_candidate(chunk.first_state + row, get_row_priority(row), /*is_fork=*/true));
+void add_hot_candidates(const SweepGraph& graph, const Chunk& chunk,
+                        std::span<const Candidate> row_candidates, std::span<const std::uint8_t> cold_flags,
+                        std::span<Candidate> candidates) {
+  const auto is_hot = [=](Slot slot) { return cold_flags[slot] == 0; };
+  const auto add_candidate = [=, &ghosts = graph.get_ghosts(), first_slot = Slot{chunk.first_index}](
+                                 RowOffset row, Slot target) {
+    const bool is_offered = select_value(is_hot(target), target, first_slot + row) != first_slot + row;
+    candidates[target] = choose_local_candidate(ghosts, target, candidates[target],
+                                                select_value(is_offered, row_candidates[row] | kForkFlag, 0));
   };
   graph.for_each_patch(chunk, add_candidate);
-  const auto outranks_reference = [&](RowOffset row, RowOffset reference) {
-    return get_row_priority(row) > std::max(get_row_priority(reference), kHotPriority);
+  const auto outranks_reference = [=](RowOffset row, RowOffset reference) {
+    return get_priority(row_candidates[row]) >
+           std::max(get_priority(row_candidates[reference]), kHotPriority);
   };
   graph.for_each_target(chunk, outranks_reference, is_hot, add_candidate);
 }
@@ -120,34 +146,41 @@ void choose_parents(const Shard& shard, const SweepGraph& graph, const RegionOpt
                     ParentScope scope, Buffer<std::uint8_t> cold_flags, ColdStates& states) {
   const Ghosts& ghosts = graph.get_ghosts();
   Buffer<Candidate> candidates(graph.get_slot_count(), 0);
+  Buffer<Candidate> row_candidates;
   for (const Chunk& chunk : shard.chunks) {
-    const RowTargets& rows = graph.list_targets(chunk, [&](Slot slot) { return cold_flags[slot] != 0; });
+    const RowTargets& lists =
+        graph.list_targets(chunk, [flags = cold_flags.data()](Slot slot) { return flags[slot] != 0; });
+    row_candidates.resize(chunk.state_count);
     for (RowOffset row = 0; row < chunk.state_count; ++row) {
-      const std::span<const Slot> targets = rows.get_targets(row);
-      const StateId state = chunk.first_state + row;
       const std::size_t index = chunk.first_index + row;
-      const bool is_hot = states.edge_counts[index] == 0;
-      const Candidate candidate = make_candidate(state, get_priority(states, index),
-                                                 is_hot || targets.size() > options.max_cold_target_count);
-      const Candidate precedes_bonus = is_hot ? 0 : kPrecedesPriority << kPriorityShift;
-      for (const Slot target : targets) {
-        const StateId target_state = ghosts.get_state(target);
-        if (target_state == state) continue;
-        const Candidate bonus = select_value(state < target_state, precedes_bonus, 0);
-        candidates[target] = choose_candidate(candidates[target], candidate + bonus);
-      }
+      const bool is_fork =
+          select_value<std::size_t>(states.edge_counts[index] == 0, SIZE_MAX, lists.get_targets(row).size()) >
+          options.max_cold_target_count;
+      row_candidates[row] = make_candidate(chunk.first_state + row, compute_priority(states, index), is_fork);
     }
-    if (scope == ParentScope::kAllStates) add_hot_candidates(graph, chunk, states, cold_flags, candidates);
+    for (std::size_t edge = 0; edge < lists.slots.size(); ++edge) {
+      prefetch_element(candidates.data(), lists.slots, edge);
+      const RowOffset row = lists.rows[edge];
+      const Slot target = lists.slots[edge];
+      candidates[target] =
+          choose_local_candidate(ghosts, target, candidates[target],
+                                 select_value(target != chunk.first_index + row, row_candidates[row], 0));
+    }
+    if (scope == ParentScope::kAllStates)
+      add_hot_candidates(graph, chunk, row_candidates, cold_flags, candidates);
   }
   cold_flags = {};
+  ghosts.for_each_slot([data = candidates.data()](std::size_t slot, StateId state) {
+    data[slot] = add_precedence(data[slot], state);
+  });
   ghosts.reduce_values<Candidate, PairCodec>(
       candidates, [](Candidate left, Candidate right) { return choose_candidate(left, right); });
   states.parents.resize(shard.local_state_count);
   if (scope == ParentScope::kAllStates) states.is_root = Bitmap(shard.local_state_count);
   for (LocalCount index = 0; index < shard.local_state_count; ++index) {
     const Candidate candidate = candidates[index];
-    const bool is_root =
-        candidate == 0 || (candidate & kForkFlag) != 0 || states.degree_widths[index] == kStartDegreeWidth;
+    const bool is_root = candidate == 0 || (candidate & (kForkFlag | kHasHotFlag)) != 0 ||
+                         states.degree_widths[index] == kStartDegreeWidth;
     const bool has_parent = scope == ParentScope::kAllStates ? candidate != 0 : !is_root;
     states.parents[index] = has_parent ? to_id(get_state(candidate)) : kNoState;
     if (scope == ParentScope::kAllStates && is_root) states.is_root.set_bit(index);

@@ -41,6 +41,8 @@ RegionForest build_region_forest(const Shard& shard, const SweepGraph& graph, co
   if (scope == ParentScope::kRegions) return forest;
 
   shard.report_step({"joining trees"});
+  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+  if (start.rank == shard.rank) forest.spanning_forest.parents[start.index] = kNoState;
   run_with_spilled_arrays(
       shard, limits.is_memory_short,
       [&] {

@@ -1,5 +1,6 @@
 #include "refine/paths/forest.h"
 
+#include "base/sort.h"
 #include "refine/paths/follow_paths.h"
 #include "refine/paths/root_link.h"
 #include "refine/spilled_arrays.h"
@@ -83,6 +84,80 @@ Buffer<TreePosition> list_positions(const NodeLayout& layout, const PathLimits& 
   return positions;
 }
 
+/// The links of find_outer_positions. That of a member of an inner tree skips to its root.
+struct OuterLinks {
+  bool skips_to_root(LocalIndex index) const { return inner_positions[index].depth - 1 < kMaxTreeDepth - 1; }
+  StateId get_next(LocalIndex index) const {
+    return select_value(skips_to_root(index), inner_positions[index].root, parents[index]);
+  }
+  StateCount get_length(LocalIndex index) const {
+    return select_value(skips_to_root(index), inner_positions[index].depth, 1);
+  }
+  RootLink make_link(LocalIndex index) const {
+    return {get_next(index), get_length(index), shard.get_state(index),
+            inner_positions[index].depth == 0 ? priorities[index] + 1U : 0, 0};
+  }
+
+  const Shard& shard;
+  std::span<const StateId> parents;
+  std::span<TreePosition> inner_positions;
+  std::span<const std::uint8_t> priorities;
+};
+
+Buffer<TreePosition> list_root_positions(std::span<const RootLink> links) {
+  Buffer<TreePosition> positions(links.size());
+  std::ranges::transform(links, positions.begin(), [](const RootLink& link) {
+    return TreePosition{link.root, link.distance};
+  });
+  return positions;
+}
+
+/// Collective. Replaces the inner positions by the outer ones, unless that would not fit the memory. Only the
+/// inner roots with children and the parents of inner roots get a link, and all other states one reply.
+bool try_join_by_targets(const OuterLinks& outer_links, const PathLimits& limits) {
+  const Shard& shard = outer_links.shard;
+  const NodeLayout layout(shard);
+  Buffer<StateId> targets(shard.local_state_count);
+  for (LocalIndex index{}; index < targets.size(); ++index) {
+    targets[index] = outer_links.get_next(index);
+    if (targets[index] == kNoState) targets[index] = shard.get_state(index);
+  }
+  const LookupPlan plan(shard.rank_count, std::exchange(targets, {}), layout.get_locator());
+  TargetRequests requests(shard.rank_count);
+  requests.is_withheld = limits.is_memory_short ||
+                         !limits.allows_replies(plan.get_requested_keys().size(), sizeof(TreePosition));
+  if (!requests.is_withheld) {
+    for (const StateId target : plan.get_requested_keys()) requests.add_request(layout.locate_node(target));
+  }
+  constexpr std::size_t kAmpleDoubledFactor = 3;
+  PathLimits ample_limits = limits;
+  ample_limits.max_doubled_count *= kAmpleDoubledFactor;
+  TargetNodes nodes(shard, ample_limits, std::move(requests), shard.local_state_count);
+  if (nodes.get_load() > 1) return false;
+
+  const std::span<const std::uint32_t> request_indexes = plan.get_request_indexes();
+  Buffer<RootLink> links;
+  links.reserve(nodes.get_node_count());
+  nodes.for_each_node(0, 0, shard.local_state_count,
+                      [&, requested_nodes = nodes.take_requested_nodes()](LocalIndex index) {
+                        links.push_back(outer_links.make_link(index));
+                        if (!links.back().is_final())
+                          links.back().next = requested_nodes[request_indexes[index]];
+                      });
+  follow_few_paths(nodes.get_layout(), limits, links);
+  const Buffer<TreePosition> node_positions = list_root_positions(std::exchange(links, {}));
+  const Buffer<TreePosition> suffixes = nodes.deliver_values<TreePosition>(node_positions);
+  for (LocalIndex index{}; index < request_indexes.size(); ++index) {
+    const TreePosition suffix = suffixes[request_indexes[index]];
+    outer_links.inner_positions[index] = {suffix.root, suffix.depth + outer_links.get_length(index)};
+  }
+  nodes.for_each_node(0, 0, shard.local_state_count,
+                      [&, position = node_positions.data()](LocalIndex index) mutable {
+                        outer_links.inner_positions[index] = *position++;
+                      });
+  return true;
+}
+
 }  // namespace
 
 Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> parents,
@@ -98,27 +173,16 @@ Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> par
 Buffer<TreePosition> find_outer_positions(const Shard& shard, Buffer<StateId>& parents,
                                           Buffer<TreePosition> inner_positions,
                                           Buffer<std::uint8_t> priorities, const PathLimits& limits) {
+  const OuterLinks outer_links{shard, parents, inner_positions, priorities};
+  if (try_join_by_targets(outer_links, limits)) return inner_positions;
   Buffer<RootLink> links(parents.size());
-  for (LocalIndex index{}; index < links.size(); ++index) {
-    const auto [root, depth] = inner_positions[index];
-    const bool skips = depth != 0 && depth < kMaxTreeDepth;
-    links[index] = {skips ? root : parents[index], skips ? depth : 1, shard.get_state(index),
-                    depth == 0 ? priorities[index] + 1U : 0, 0};
-  }
+  for (LocalIndex index{}; index < links.size(); ++index) links[index] = outer_links.make_link(index);
   inner_positions = {};
   priorities = {};
-  const NodeLayout layout(shard);
   Buffer<TreePosition> positions;
   const auto find_positions = [&] {
-    // The links lead only to inner roots and their parents, so contraction is rarely worth its exchanges.
-    constexpr std::size_t kAmpleDoubledFactor = 3;
-    PathLimits target_limits = limits;
-    if (!limits.is_memory_short) target_limits.max_doubled_count *= kAmpleDoubledFactor;
-    if (!try_follow_target_paths(layout, target_limits, links)) follow_paths(layout, limits, links);
-    positions.resize(links.size());
-    std::ranges::transform(std::exchange(links, {}), positions.begin(), [](const RootLink& link) {
-      return TreePosition{link.root, link.distance};
-    });
+    follow_paths(NodeLayout(shard), limits, links);
+    positions = list_root_positions(std::exchange(links, {}));
   };
   run_with_spilled_arrays(shard, limits.is_memory_short, find_positions, parents);
   return positions;

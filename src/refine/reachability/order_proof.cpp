@@ -17,6 +17,24 @@ std::vector<ChunkBatch> plan_proof_batches(const RefineContext& context) {
   return batches;
 }
 
+/// Returns for each slot whether a lower state of this rank has a transition into it.
+Buffer<std::uint8_t> flag_ascending_targets(const Shard& shard, const SweepGraph& graph) {
+  Buffer<StateId> first_sources(graph.get_slot_count(), kNoState);
+  for (const Chunk& chunk : shard.chunks) {
+    shard.report_step({"scanning rows", chunk.first_index, shard.local_state_count});
+    graph.for_each_patch(
+        chunk, [first_state = chunk.first_state, sources = first_sources.data()](RowOffset row, Slot target) {
+          sources[target] = std::min<StateId>(sources[target], first_state + row);
+        });
+  }
+  Buffer<std::uint8_t> flags(first_sources.size());
+  graph.get_ghosts().for_each_slot(
+      [results = flags.data(), sources = first_sources.data()](std::size_t slot, StateId state) {
+        results[slot] = sources[slot] < state ? 1 : 0;
+      });
+  return flags;
+}
+
 }  // namespace
 
 StateId find_first_unproved_state(const RefineContext& context) {
@@ -65,16 +83,7 @@ StateId find_first_unproved_state(const RefineContext& context) {
 StateId find_first_unproved_state(const RefineContext& context, const SweepGraph& graph) {
   const Shard& shard = context.shard;
   const Ghosts& ghosts = graph.get_ghosts();
-  Buffer<std::uint8_t> is_proved(graph.get_slot_count(), 0);
-  Bitmap has_source(graph.get_slot_count());
-  for (const Chunk& chunk : shard.chunks) {
-    shard.report_step({"scanning rows", chunk.first_index, shard.local_state_count});
-    graph.for_each_patch(chunk, [&](RowOffset row, Slot target) {
-      if (has_source.test_bit(target)) return;
-      has_source.set_bit(target);
-      is_proved[target] = chunk.first_state + row < ghosts.get_state(target) ? 1 : 0;
-    });
-  }
+  Buffer<std::uint8_t> is_proved = flag_ascending_targets(shard, graph);
   if (const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
       start.rank == shard.rank) {
     const Chunk& chunk = shard.chunks[start.index >> shard.chunk_bits];

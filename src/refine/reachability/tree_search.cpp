@@ -93,16 +93,16 @@ class TreeSearch {
     Buffer<std::uint8_t> is_root(graph_.get_slot_count());
     std::ranges::transform(positions_, is_root.begin(),
                            [](TreePosition position) { return position.depth == 0 ? 1 : 0; });
+    is_entry_.append(std::span(is_root).first(positions_.size()));
     graph_.get_ghosts().push_values(std::span(is_root));
     for (const Chunk& chunk : shard_.chunks) {
       report_chunk(chunk);
-      const RowTargets& rows = graph_.list_targets(chunk, [&](Slot slot) { return is_root[slot] != 0; });
-      for (RowOffset row = 0; row < chunk.state_count; ++row) {
-        const std::size_t index = chunk.first_index + row;
-        bool is_entry = is_root[index] != 0;
-        for (const Slot slot : rows.get_targets(row))
-          is_entry |= graph_.get_ghosts().get_state(slot) == positions_[index].root;
-        if (is_entry) is_entry_.set_bit(index);
+      const RowTargets& lists =
+          graph_.list_targets(chunk, [flags = is_root.data()](Slot slot) { return flags[slot] != 0; });
+      for (std::size_t edge = 0; edge < lists.slots.size(); ++edge) {
+        const std::size_t index = chunk.first_index + lists.rows[edge];
+        is_entry_[index] |=
+            graph_.get_ghosts().get_state(lists.slots[edge]) == positions_[index].root ? 1 : 0;
       }
     }
   }
@@ -111,14 +111,14 @@ class TreeSearch {
   void find_edges() {
     Buffer<StateId> entry_roots(graph_.get_slot_count());  // Plus 1, or 0 for a state that is no entry.
     for (std::size_t index = 0; index < positions_.size(); ++index)
-      entry_roots[index] = is_entry_.test_bit(index) ? positions_[index].root + 1 : 0;
+      entry_roots[index] = is_entry_[index] * (positions_[index].root + 1);
     graph_.get_ghosts().push_values<StateId, RepetitionCodec>(entry_roots);
     for (const Chunk& chunk : shard_.chunks) {
       report_chunk(chunk);
       const TreePosition* positions = &positions_[chunk.first_index];
       const auto add_edge = [&](RowOffset row, Slot slot) {
         const StateId root = entry_roots[slot] - 1;
-        if (root == positions[row].root || root == kNoState) return;
+        if (select_value(root == kNoState, positions[row].root, root) == positions[row].root) return;
         trees_.add_edge(positions[row].root,
                         {root, graph_.get_ghosts().get_state(slot), positions[row].depth + 1});
       };
@@ -140,7 +140,7 @@ class TreeSearch {
   /// Visits an unvisited state by itself. Returns whether it is an entry.
   bool visit_state(LocalIndex index, SearchDepth depth) {
     lower_depth(index, depth);
-    if (!is_entry_.test_bit(index)) return false;
+    if (is_entry_[index] == 0) return false;
     trees_.add_offer({positions_[index].root, shard_.get_state(index), depth});
     return true;
   }
@@ -271,7 +271,7 @@ class TreeSearch {
   Buffer<StateId> parents_;
   Buffer<TreePosition> positions_;  ///< `root` is kNoState once the tree is visited.
   Buffer<SearchDepth> depths_;
-  Bitmap is_entry_{positions_.size()};
+  Buffer<std::uint8_t> is_entry_;
   Bitmap has_new_visits_{shard_.chunks.size()};  ///< By chunk, since its last make_offers.
   TreeGraph trees_{context_,
                    std::min<std::uint64_t>(limits_.max_gathered_count, context_.options.batch_record_count)};

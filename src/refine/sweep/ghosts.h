@@ -34,6 +34,22 @@ class Ghosts {
     return states_.get_element(*run, ghost);
   }
 
+  /// Calls `visit(slot, state)` for all slots.
+  void for_each_slot(auto visit) const {
+    for (const Chunk& chunk : shard_.chunks) {
+      for (std::size_t row = 0, count = chunk.state_count, first_slot = chunk.first_index,
+                       first_state = chunk.first_state;
+           row < count; ++row)
+        visit(first_slot + row, to_id(first_state + row));
+    }
+    states_.for_each_run(
+        0, states_.get_size(),
+        [&, first_slot = shard_.local_state_count](std::size_t first, std::size_t end, auto get_ghost) {
+          for (std::size_t ghost = first; ghost < end; ++ghost)
+            visit(first_slot + ghost, to_id(get_ghost(ghost)));
+        });
+  }
+
   std::uint64_t get_memory_bytes() const;
 
   /// Collective. Sets the element of each ghost to that of its state at the owner.

@@ -134,42 +134,8 @@ void SweepGraph::mask_selected_symbols(const DeltaRows& rows, std::uint32_t firs
   accumulate_changes(rows, masks_.data(), [&](std::size_t patch) {
     const std::size_t removal = rows.removals[patch];
     return masks[removal] *
-           (SymbolMask{is_target_selected_[patch]} - SymbolMask{is_removal_selected_[removal]});
+           (SymbolMask{lister_.is_target_selected[patch]} - SymbolMask{lister_.is_removal_selected[removal]});
   });
-}
-
-void SweepGraph::list_selected_targets(const DeltaRows& rows, std::span<const bool> is_row_listed) const {
-  Buffer<std::uint32_t>& offsets = row_targets_.offsets;
-  Buffer<Slot>& slots = row_targets_.slots;
-  if (rows.first_row == 0) offsets.assign(1, 0);
-  std::uint32_t count = offsets.back();
-  std::size_t patch = 0;
-  Buffer<Slot> dropped(shard_.shape.symbol_count + 1);
-  for (std::size_t row = 0; row < rows.references.size(); ++row) {
-    if (!is_row_listed.empty() && !is_row_listed[rows.first_row + row]) {
-      patch += rows.patch_counts[row];
-      offsets.push_back(count);
-      continue;
-    }
-    slots.resize(count + shard_.shape.symbol_count + 1);
-    std::size_t dropped_count = 0;
-    for (const std::size_t end = patch + rows.patch_counts[row]; patch < end; ++patch) {
-      slots[count] = rows.targets[patch];
-      count += static_cast<unsigned>(rows.has_flag(patch, kAddsTarget)) &
-               static_cast<unsigned>(is_target_selected_[patch]);
-      dropped[dropped_count] = rows.get_removed_target(patch);
-      dropped_count += static_cast<unsigned>(rows.has_flag(patch, kDropsTarget)) &
-                       static_cast<unsigned>(is_removal_selected_[rows.removals[patch]]);
-    }
-    const std::size_t reference = rows.references[row];
-    const std::uint32_t end = reference == 0 ? 0 : offsets[reference];
-    for (std::uint32_t index = reference == 0 ? 0 : offsets[reference - 1]; index < end; ++index) {
-      const Slot target = slots[count] = slots[index];
-      count += std::count(dropped.data(), dropped.data() + dropped_count, target) == 0 ? 1 : 0;
-    }
-    offsets.push_back(count);
-  }
-  slots.resize(count);
 }
 
 /// The transpose of a sweep: a patch counts for its row and for each row that inherits from that.

@@ -3,19 +3,10 @@
 #include "refine/input_rows.h"
 #include "refine/sweep/ghosts.h"
 #include "refine/sweep/row_sums.h"
+#include "refine/sweep/target_lists.h"
 #include "refine/sweep/target_pages.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
-
-/// A list of slots for each row of a chunk.
-struct RowTargets {
-  std::span<const Slot> get_targets(std::size_t row) const {
-    return {slots.data() + offsets[row], slots.data() + offsets[row + 1]};
-  }
-
-  Buffer<std::uint32_t> offsets;  ///< By row, and then the size of `slots`.
-  Buffer<Slot> slots;
-};
 
 /// The rows of one rank, with slots as targets. A *sweep* calls one of the operations for each chunk of the
 /// shard, at a cost proportional to the patches. No result depends on how the input was packed.
@@ -58,11 +49,10 @@ class SweepGraph {
   const RowTargets& list_targets(const Chunk& chunk, std::predicate<Slot> auto is_selected,
                                  std::span<const bool> is_row_listed = {}) const {
     for_each_part(chunk, [&](const DeltaRows& rows) {
-      select_slots(rows.targets, is_selected, is_target_selected_);
-      select_slots(rows.removed_targets, is_selected, is_removal_selected_);
-      list_selected_targets(rows, is_row_listed);
+      select_slots(rows, is_selected);
+      lister_.list_part(rows, shard_.shape.symbol_count, is_row_listed);
     });
-    return row_targets_;
+    return lister_.lists;
   }
 
   /// Returns a flag for each row that `is_selected(row, reference)` accepts, or that such a row inherits
@@ -73,7 +63,8 @@ class SweepGraph {
     Buffer<bool> flags(chunk.state_count, false);
     for (RowOffset row = chunk.state_count; row-- > 0;) {
       const RowOffset reference = references[row] == 0 ? row : references[row] - 1;
-      if (flags[row] || is_selected(row, reference)) flags[row] = flags[reference] = true;
+      const bool is_listed = flags[row] | is_selected(row, reference);
+      flags[reference] |= flags[row] = is_listed;
     }
     return flags;
   }
@@ -82,10 +73,11 @@ class SweepGraph {
   /// `is_row_selected(row, reference)` accepts, and in some others.
   void for_each_target(const Chunk& chunk, std::predicate<RowOffset, RowOffset> auto is_row_selected,
                        std::predicate<Slot> auto is_target_selected, auto visit) const {
-    const RowTargets& rows = list_targets(chunk, is_target_selected, select_rows(chunk, is_row_selected));
-    for (RowOffset row = 0; row < chunk.state_count; ++row) {
-      for (const Slot target : rows.get_targets(row)) visit(row, target);
-    }
+    const Buffer<bool> is_row_listed = select_rows(chunk, is_row_selected);
+    if (std::ranges::count(is_row_listed, true) == 0) return;
+    const RowTargets& lists = list_targets(chunk, is_target_selected, is_row_listed);
+    for (std::size_t index = 0; index < lists.slots.size(); ++index)
+      visit(RowOffset{lists.rows[index]}, lists.slots[index]);
   }
 
   /// Returns the masks of the 64 symbols from `first_symbol` on for whose targets `is_selected(slot)` holds.
@@ -95,8 +87,7 @@ class SweepGraph {
     masks_.resize(1 + chunk.state_count);
     masks_[0] = is_selected(Slot{0}) ? get_full_mask(shard_.shape.symbol_count - first_symbol) : 0;
     for_each_part(chunk, [&](const DeltaRows& rows) {
-      select_slots(rows.targets, is_selected, is_target_selected_);
-      select_slots(rows.removed_targets, is_selected, is_removal_selected_);
+      select_slots(rows, is_selected);
       mask_selected_symbols(rows, first_symbol);
     });
     return std::span<const SymbolMask>(masks_).subspan(1);
@@ -113,11 +104,9 @@ class SweepGraph {
   /// first row with any target has it in a patch. The others depend on the packing.
   void for_each_patch(const Chunk& chunk, auto visit) const {
     for_each_part(chunk, [&](const DeltaRows& rows) {
-      const Slot* target = rows.targets.data();
-      for (RowOffset row = 0; row < rows.patch_counts.size(); ++row) {
-        for (const Slot* end = target + rows.patch_counts[row]; target != end; ++target)
-          visit(rows.first_row + row, *target);
-      }
+      list_patch_rows(rows, patch_rows_);
+      const std::uint16_t* row = patch_rows_.data();
+      for (const Slot target : rows.targets) visit(RowOffset{*row++}, target);
     });
   }
 
@@ -137,9 +126,14 @@ class SweepGraph {
 
   SweepGraph(const Shard& shard, InputRows& input, ScannedInput&& scanned);
 
-  static void select_slots(std::span<const Slot> slots, auto& is_selected, Buffer<bool>& results) {
-    results.resize(slots.size());
-    std::ranges::transform(slots, results.begin(), [&](Slot slot) -> bool { return is_selected(slot); });
+  void select_slots(const DeltaRows& rows, auto is_selected) const {
+    const auto select_targets = [is_selected](std::span<const Slot> slots, Buffer<bool>& results) {
+      results.resize(slots.size());
+      std::ranges::transform(slots, results.begin(),
+                             [is_selected](Slot slot) -> bool { return is_selected(slot); });
+    };
+    select_targets(rows.targets, lister_.is_target_selected);
+    select_targets(rows.removed_targets, lister_.is_removal_selected);
   }
 
   const std::vector<StoredPart>& get_parts(const Chunk& chunk) const {
@@ -147,7 +141,6 @@ class SweepGraph {
   }
   /// The result is valid until the next call.
   DeltaRows read_part(const StoredPart& part) const;
-  void list_selected_targets(const DeltaRows& rows, std::span<const bool> is_row_listed) const;
   void mask_selected_symbols(const DeltaRows& rows, std::uint32_t first_symbol) const;
 
   const Shard& shard_;
@@ -159,9 +152,8 @@ class SweepGraph {
   // The memory that the operations reuse.
   mutable Bytes part_bytes_;
   mutable RowSummer summer_;
-  mutable Buffer<bool> is_target_selected_;
-  mutable Buffer<bool> is_removal_selected_;
-  mutable RowTargets row_targets_;
+  mutable TargetLister lister_;
+  mutable Buffer<std::uint16_t> patch_rows_;
   mutable Buffer<Slot> symbol_targets_;
   mutable Buffer<SymbolMask> masks_;
 };
