@@ -18,4 +18,4 @@ A removal while other nodes are down adapts the stripes by the earlier, smaller 
 
 The cost to the main job was not measured by itself.
 
-**Not built.** Above 31 nodes, a second copy in one code over all members. A chosen minority can still destroy a stripe there.
+Above 31 nodes, a chosen minority can still destroy a stripe. [Wide copies](wide-copies.md) came later.

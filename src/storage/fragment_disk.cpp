@@ -12,6 +12,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// The copies of an upgraded cluster's results could otherwise fill its disks.
+constexpr std::uint64_t kGrowthDivisor = 8;
+
 bool keeps_group(const EndedJobs& ended_jobs, std::uint64_t job_id, Retention retention) {
   if (ended_jobs.inherited_ids.contains(job_id))
     return retention == Retention::kInput || retention == Retention::kResult;
@@ -183,7 +186,8 @@ bool FragmentDisk::keeps_job_reserve(std::uint64_t size) const {
 }
 
 std::uint64_t FragmentDisk::get_spare_bytes() const {
-  const std::uint64_t reserve_bytes = job_reserve_bytes_;
+  const std::uint64_t reserve_bytes =
+      std::max<std::uint64_t>(job_reserve_bytes_, get_used_bytes() / kGrowthDivisor);
   return std::max(get_free_bytes(), reserve_bytes) - reserve_bytes;
 }
 

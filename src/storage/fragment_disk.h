@@ -68,7 +68,7 @@ class FragmentDisk {
   void set_job_reserve(std::uint64_t bytes) { job_reserve_bytes_ = bytes; }
   /// Whether `size` further bytes leave the job reserve free.
   bool keeps_job_reserve(std::uint64_t size) const;
-  /// The free bytes beyond the job reserve.
+  /// The free bytes that copies may take. They leave the job reserve, and room for new jobs.
   std::uint64_t get_spare_bytes() const;
   /// Whether `size` further bytes leave `share` of the disk free.
   bool keeps_free_share(std::uint64_t size, double share) const;

@@ -235,7 +235,7 @@ class CopyTask {
       if (!spare_bytes_.contains(node)) {
         cause = "does not store its fragment";
       } else if (!has_space(node, segment.id.make_wide_id(segment.data_count, node))) {
-        cause = "has no disk space for it beside the accepted jobs";
+        cause = "has no disk space for it; add some, or delete jobs";
       }
       return {kIncomplete, fmt::format("node {} {}", node, cause)};
     }

@@ -40,6 +40,18 @@ TEST(AdmissionTest, UsesTheRateOfTheCodeThatTheSurvivorsOfAnOutageWrite) {
   EXPECT_NO_THROW(admit_job(estimate, view, 6 * kGibibyte));
 }
 
+TEST(AdmissionTest, CountsTheWideCopyAbove31Nodes) {
+  const auto admit_input = [](std::size_t node_count, std::uint64_t free_disk_bytes) {
+    require_capacity({}, make_view(node_count), std::vector(node_count, free_disk_bytes / node_count),
+                     kGibibyte);
+  };
+  EXPECT_NO_THROW(admit_input(31, 0));
+  for (const std::size_t node_count : {32, 400}) {
+    EXPECT_THROW(admit_input(node_count, 2 * kGibibyte), JobRefusedError);
+    EXPECT_NO_THROW(admit_input(node_count, 5 * kGibibyte / 2));
+  }
+}
+
 TEST(AdmissionTest, ReplacedNodesDoNotCountAsAnOutage) {
   ClusterView view = make_view(62);
   for (NodeId node_id = 31; node_id < 62; ++node_id) {

@@ -1,4 +1,6 @@
 // Above 31 nodes, a minority can hold most of a stripe. The wide copies survive it.
+#include <gtest/gtest-spi.h>
+
 #include "net/rpc.h"
 #include "storage/protocol.h"
 #include "storage/wide_copy.h"
@@ -117,9 +119,11 @@ TEST_F(ChosenMinorityTest, EmptiedStripeAndCopiesAreRestored) {
   stored.expect_readable(*cluster.open_store(survivor));
 }
 
-TEST_F(ChosenMinorityTest, SegmentsWithoutCopiesAreLost) {
+// A known issue of the README: the copy follows the acknowledgment.
+TEST_F(ChosenMinorityTest, SegmentsSurviveBeforeTheirCopiesAreWritten) {
   replace_disks(minority);
-  EXPECT_EQ(survey_segments(survivor).get_readability(), Readability::kLost);
+  const Readability readability = survey_segments(survivor).get_readability();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(readability, Readability::kLost), "readability");
   EXPECT_EQ(request_copies(), kIncomplete);
 }
 

@@ -13,21 +13,9 @@ NODE_COUNT = 33
 MINORITIES = (range(2, NODE_COUNT, 2), range(1, NODE_COUNT, 2))
 
 
-def kill_nodes(cluster, node_ids):
-    for node_id in node_ids:
-        cluster.signal_node(node_id, signal.SIGKILL)
-
-
 def assert_downloads(cluster, name, digest):
     cluster.run("download", name, "-o", cluster.directory / "result.dfa")
     assert cluster.run_json("info", cluster.directory / "result.dfa")["digest"] == digest
-
-
-def restart_without_fragments(cluster, node_ids):
-    cluster.stop_nodes()
-    for node_id in node_ids:
-        shutil.rmtree(cluster.directory / f"node-{node_id}/data/fragments")
-    cluster.start_nodes()
 
 
 @pytest.mark.compute_bound
@@ -36,13 +24,17 @@ def test_jobs_survive_the_disks_of_each_stripe(start_cluster, small_input):
     _, digest = complete_job(cluster, "complete", small_input)
     pause, _ = hold_job(cluster, "accepted", small_input, phase="rounds", is_save=True)
     with pause:
-        wait_for_redundancy(cluster)
-        kill_nodes(cluster, MINORITIES[0])
-        assert_downloads(cluster, "complete", digest)
-
         for node_ids in MINORITIES:
-            restart_without_fragments(cluster, node_ids)
             wait_for_redundancy(cluster)
+            for node_id in node_ids:
+                cluster.signal_node(node_id, signal.SIGKILL)
+            # The second minority has most voters.
+            if node_ids == MINORITIES[0]:
+                assert_downloads(cluster, "complete", digest)
+            cluster.stop_nodes()
+            for node_id in node_ids:
+                shutil.rmtree(cluster.directory / f"node-{node_id}/data/fragments")
+            cluster.start_nodes()
     cluster.run("wait", "accepted")
     for name in ("complete", "accepted"):
         assert_downloads(cluster, name, digest)
