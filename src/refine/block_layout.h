@@ -37,6 +37,9 @@ class BlockOrder {
   }
 
   unsigned get_bucket_bits() const { return bucket_bits_; }
+  std::uint32_t get_bucket(BlockId block) const {
+    return keep_bits((block >> group_bits_) * kMultiplier, bucket_bits_);
+  }
   std::uint32_t get_sort_key_bucket(BlockSortKey sort_key) const {
     return narrow_cast(sort_key >> (group_bits_ + layer_bits_));
   }
@@ -53,9 +56,6 @@ class BlockOrder {
   /// Requires `bits` < 32.
   static std::uint32_t keep_bits(StateId value, unsigned bits) {
     return get_low_bits(value) & ((1U << bits) - 1);
-  }
-  std::uint32_t get_bucket(BlockId block) const {
-    return keep_bits((block >> group_bits_) * kMultiplier, bucket_bits_);
   }
   std::uint32_t get_sort_key_layer(BlockSortKey sort_key) const {
     return keep_bits(sort_key >> group_bits_, layer_bits_);
@@ -75,12 +75,19 @@ class BlockSlots : public BlockOrder {
 
   /// Requires that the rank owns the block `sort_key`.
   LocalIndex get_slot(BlockSortKey sort_key) const {
-    const std::uint32_t group =
-        get_sort_key_layer(sort_key) * bucket_count_ + get_sort_key_bucket(sort_key) - first_bucket_;
-    return LocalIndex(group << group_bits_ | keep_bits(sort_key, group_bits_));
+    return make_slot(get_sort_key_layer(sort_key), get_sort_key_bucket(sort_key), sort_key);
+  }
+  /// Requires that the rank owns `block`.
+  LocalIndex get_block_slot(BlockId block) const {
+    return make_slot(get_layer(block), get_bucket(block), block);
   }
 
  private:
+  LocalIndex make_slot(std::uint32_t layer, std::uint32_t bucket, StateId low_bits) const {
+    return LocalIndex((layer * bucket_count_ + bucket - first_bucket_) << group_bits_ |
+                      keep_bits(low_bits, group_bits_));
+  }
+
   std::uint32_t first_bucket_;
   std::uint32_t bucket_count_;
 };
@@ -104,9 +111,8 @@ class BlockLayout : public BlockOrder {
 
   /// Returns the owner of `block`, and its index in the owner's per-block arrays.
   StateLocation locate_block(BlockId block) const {
-    const BlockSortKey sort_key = get_sort_key(block);
-    const Rank rank = get_sort_key_owner(sort_key);
-    return {rank, get_slot(sort_key, rank)};
+    const Rank rank = get_bucket_owner(get_bucket(block));
+    return {rank, get_slots(rank).get_block_slot(block)};
   }
 
   /// Returns the index of the block `sort_key` in the per-block arrays of its `owner`.

@@ -137,14 +137,14 @@ void split_on_rank(const RefineContext& context, std::span<const ModelState> sta
     if (!is_owned(block)) continue;
     ASSERT_EQ(block_table.get_size(BlockId(block)), size) << "block " << block;
   }
-  keys.apply_assignments(
-      [&](std::span<const KeyedState> touched, std::span<const SweepAssignment> assignments) {
-        for (const KeyedState state : touched) {
-          StateOutcome& outcome =
-              outcomes[shard.get_state(LocalIndex(state.index))] = {assignments[state.key_index], true};
-          outcome.assignment.is_duplicate |= state.is_duplicate;
-        }
-      });
+  keys.apply_assignments([&](std::uint32_t first_index, std::span<const KeyedState> touched,
+                             std::span<const SweepAssignment> assignments) {
+    for (const KeyedState state : touched) {
+      StateOutcome& outcome = outcomes[shard.get_state(LocalIndex(first_index + state.offset))] = {
+          assignments[state.key_index], true};
+      outcome.assignment.is_duplicate |= state.is_duplicate;
+    }
+  });
 }
 
 void check_outcomes(std::span<const ModelState> states, SplitModel& model,

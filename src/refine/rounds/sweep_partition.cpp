@@ -1,7 +1,7 @@
 #include "refine/rounds/sweep_partition.h"
 
+#include "refine/prefetch_ahead.h"
 #include "refine/rounds/restored_partition.h"
-#include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -18,6 +18,10 @@ std::uint8_t get_class_flags(SizeClass size_class) {
   return kClassFlags[static_cast<std::size_t>(size_class)];
 }
 
+std::uint8_t get_duplicate_flag(KeyedState state, const SweepAssignment& assignment) {
+  return (assignment.is_duplicate | state.is_duplicate) * kIsDuplicate;
+}
+
 SizeClass get_size_class(std::uint8_t flags) {
   return static_cast<SizeClass>(std::ranges::find(kClassFlags, flags & kSizeFlags) - kClassFlags.begin());
 }
@@ -30,15 +34,43 @@ unsigned choose_weight_shift(const Shape& shape) {
   return get_bit_width(2 * state_count / (UINT32_MAX - state_count));
 }
 
-StateCount compute_weight(unsigned exponent, unsigned shift) {
-  return StateCount{1} << (std::max(exponent, shift) - shift);
+/// By exponent.
+Buffer<StateCount> list_weights(const Shape& shape) {
+  const unsigned shift = choose_weight_shift(shape);
+  Buffer<StateCount> weights(std::numeric_limits<StateCount>::digits);
+  for (unsigned exponent = 0; exponent < weights.size(); ++exponent)
+    weights[exponent] = StateCount{1} << (std::max(exponent, shift) - shift);
+  return weights;
 }
 
-/// Sets kWasRenumbered from the child indexes of the local states, and clears those.
-void retire_child_indexes(SweepStates& states) {
-  ChildIndex* child_index = states.child_indexes.data();
-  for (std::uint8_t& flags : states.flags)
+/// For the local states from `first` up to `end`: sets kWasRenumbered from the child index, and clears that
+/// and the radius of the source.
+void reset_outcomes(SweepStates& states, std::size_t first, std::size_t end) {
+  ChildIndex* child_index = states.child_indexes.data() + first;
+  for (std::uint8_t& flags : std::span(states.flags.data() + first, end - first))
     flags |= std::exchange(*child_index++, 0) != 0 ? kWasRenumbered : 0;
+  std::fill_n(states.source_radii.data() + first, end - first, 0);
+}
+
+void mark_duplicates(std::uint8_t* flags, std::span<const KeyedState> states,
+                     const SweepAssignment* assignments) {
+  for (const KeyedState state : states)
+    flags[state.offset] =
+        (flags[state.offset] & ~kIsDuplicate) | get_duplicate_flag(state, assignments[state.key_index]);
+}
+
+/// Copies the `states` that get a new block, or are now alone, to `output`. Returns its end.
+KeyedState* select_affected_states(std::span<const KeyedState> states, const SweepAssignment* assignments,
+                                   KeyedState* output) {
+  for (const KeyedState& state : states) {
+    prefetch_ahead(&state);
+    const SweepAssignment& assignment = assignments[state.key_index];
+    *output = state;
+    output += static_cast<std::size_t>(
+        (assignment.child_index | ChildIndex{!can_split(static_cast<SizeClass>(assignment.size_class))}) !=
+        0);
+  }
+  return output;
 }
 
 }  // namespace
@@ -48,14 +80,12 @@ SweepPartition::SweepPartition(const RefineContext& context, const Regions& regi
     : shard_(context.shard),
       radii_(regions.get_radii()),
       weight_exponents_(regions.get_weight_exponents()),
-      weight_shift_(choose_weight_shift(shard_.shape)),
+      weights_(list_weights(shard_.shape)),
       block_table_(shard_, /*needs_holders=*/false),
       parent_store_(shard_.memory, "parents") {
   parent_store_.set_used_bytes(kPeakBytesPerState * shard_.local_state_count);
   fill_block_table(
-      context, partition,
-      [&](LocalIndex index) { return compute_weight(weight_exponents_[index], weight_shift_); },
-      block_table_);
+      context, partition, [&](LocalIndex index) { return weights_[weight_exponents_[index]]; }, block_table_);
   states_.flags.resize(partition.size());
   std::ranges::transform(partition, states_.flags.begin(),
                          [](const StateBlock& member) { return get_class_flags(member.size_class); });
@@ -90,11 +120,13 @@ void SweepPartition::add_keys(const Chunk& chunk, std::span<const std::uint64_t>
   static constexpr std::array<std::uint64_t, kBatchSize> kZeroSums{};
   static constexpr std::array<Value, kBatchSize> kZeroValues{};
   std::array<std::uint32_t, kBatchSize> indexes;
+  std::array<std::uint8_t, kBatchSize> is_touched;
   std::array<SweepKey, kBatchSize> batch;
   // A store to a key may alias any member, but no local variable.
   const SweepHash hash = keys.get_hash();
-  const auto source = static_cast<CompactRank>(shard_.rank);
-  const unsigned weight_shift = weight_shift_;
+  const auto [blocks, radii, exponents, weights] =
+      std::tuple(states_.blocks.data(), radii_.data(), weight_exponents_.data(), weights_.data());
+  for (SweepKey& key : batch) key.source = static_cast<CompactRank>(shard_.rank);
   for (std::uint32_t first_row = 0; first_row < chunk.state_count; first_row += kBatchSize) {
     const std::size_t row_count = std::min<std::size_t>(kBatchSize, chunk.state_count - first_row);
     const std::uint32_t first = chunk.first_index + first_row;
@@ -105,25 +137,40 @@ void SweepPartition::add_keys(const Chunk& chunk, std::span<const std::uint64_t>
         ((sums[0] | row_values[0]) == 0 &&
          are_zeros(0, row_count, [=](std::size_t row) { return sums[row] | row_values[row]; })))
       continue;
-    std::size_t count = 0;
-    for (std::uint32_t row = 0; row < row_count; ++row) {
-      indexes[count] = row;
-      count +=
-          static_cast<std::size_t>((sums[row] | row_values[row]) != 0) & ~std::size_t{flags[row]} & kIsAlone;
+    for (std::size_t row = 0; row < row_count; ++row) {
+      const std::uint64_t bits = sums[row] | row_values[row];
+      is_touched[row] =
+          static_cast<std::uint8_t>((get_low(bits) | get_high(bits)) != 0) & ~flags[row] & kIsAlone;
     }
-    const auto [blocks, radii, exponents] =
-        std::tuple(states_.blocks.data() + first, radii_.data() + first, weight_exponents_.data() + first);
-    const StateId first_state = chunk.first_state + first_row;
-    for (std::size_t item = 0; item < count; ++item) {
-      // Writes the fields one by one. GCC would assemble a whole key in a vector.
-      const std::uint32_t row = std::exchange(indexes[item], first + indexes[item]);
-      SweepKey& key = batch[item];
-      key.fingerprint = hash.make_fingerprint(sums[row], row_values[row], (flags[row] & kIsHeavy) != 0);
-      key.block = blocks[row];
-      key.first_state = first_state + row;
-      key.weighted_size = compute_weight(exponents[row], weight_shift);
-      key.radius = radii[row];
-      key.source = source;
+    std::size_t count = 0;
+#pragma GCC unroll 4
+    for (std::uint32_t row = 0; row < row_count; ++row) {
+      indexes[count] = first + row;
+      count += is_touched[row];
+    }
+    const StateId state_offset = chunk.first_state - chunk.first_index;
+    const auto write_keys = [&](auto get_value) {
+      for (std::size_t item = 0; item < count; ++item) {
+        // Writes the fields one by one. GCC would assemble a whole key in a vector.
+        const std::uint32_t index = indexes[item];
+        const std::uint32_t row = index - first;
+        SweepKey& key = batch[item];
+        key.fingerprint = hash.make_fingerprint(sums[row], get_value(row), (flags[row] & kIsHeavy) != 0);
+        prefetch_ahead(blocks + index);
+        prefetch_ahead(radii + index);
+        key.block = blocks[index];
+        key.first_state = state_offset + index;
+        key.weighted_size = weights[exponents[index]];
+        key.radius = radii[index];
+      }
+    };
+    if (values.empty()) {
+      write_keys([](std::uint32_t /*row*/) { return Value{0}; });
+    } else {
+      write_keys([&](std::uint32_t row) {
+        prefetch_ahead(row_values + row);
+        return row_values[row];
+      });
     }
     keys.add_states({batch.data(), count}, indexes.data());
   }
@@ -140,55 +187,63 @@ void SweepPartition::store_parent_blocks() {
 
 LocalCount SweepPartition::apply_split(KeyPages& keys, RoundLog& log) {
   stored_parents_.take_values().swap(states_.parent_blocks);
-  states_.source_radii.assign(shard_.local_state_count, 0);
-  retire_child_indexes(states_);
-
+  states_.source_radii.resize(shard_.local_state_count);
+  // The states below it have no outcome of the round before any more.
+  std::size_t reset_count = 0;
+  const auto reset_until = [&](std::size_t end) {
+    if (end > reset_count) reset_outcomes(states_, std::exchange(reset_count, end), end);
+  };
   LocalCount change_count = 0;
-  keys.apply_assignments(
-      [&](std::span<const KeyedState> states, std::span<const SweepAssignment> assignments) {
-        // A store to a flag may alias any captured variable, but no local one.
-        const auto [blocks, parent_blocks, flags, child_indexes, source_radii] =
-            std::tuple(states_.blocks.data(), states_.parent_blocks.data(), states_.flags.data(),
-                       states_.child_indexes.data(), states_.source_radii.data());
-        std::array<std::uint16_t, kUpdateGroupSize> affected_items;
-        std::array<BlockMemberUpdate, kUpdateGroupSize> updates;
-        LocalCount new_count = 0;
-        // The outcome of a state is unpredictable, so these loops do not branch on it.
-        for (std::size_t first = 0; first < states.size(); first += kUpdateGroupSize) {
-          const std::span group = states.subspan(first, std::min(kUpdateGroupSize, states.size() - first));
-          for (const KeyedState state : group) prefetch_to_l2(&assignments[state.key_index]);
-          std::size_t affected_count = 0;
-          for (std::size_t item = 0; item < group.size(); ++item) {
-            const KeyedState state = group[item];
-            const SweepAssignment& assignment = assignments[state.key_index];
-            affected_items[affected_count] = static_cast<std::uint16_t>(item);
-            affected_count += static_cast<std::size_t>(
-                (assignment.child_index |
-                 ChildIndex{!can_split(static_cast<SizeClass>(assignment.size_class))}) != 0);
-            const unsigned is_duplicate = assignment.is_duplicate | state.is_duplicate;
-            flags[state.index] = (flags[state.index] & ~kIsDuplicate) | is_duplicate * kIsDuplicate;
-          }
-          for (std::size_t update = 0; update < affected_count; ++update) {
-            const KeyedState state = group[affected_items[update]];
-            const std::uint32_t index = state.index;
-            const SweepAssignment assignment = assignments[state.key_index];
-            const auto size_class = static_cast<SizeClass>(assignment.size_class);
-            const bool is_new = assignment.has_new_block();
-            const StateId old_block = blocks[index];
-            const BlockId block(select_value<StateId>(is_new, assignment.block, old_block));
-            blocks[index] = block;
-            parent_blocks[index] = BlockId(select_value<StateId>(is_new, old_block, parent_blocks[index]));
-            child_indexes[index] = assignment.child_index;
-            source_radii[index] = assignment.radius;
-            flags[index] = (flags[index] & ~kSizeFlags) | get_class_flags(size_class);
-            updates[update] = {shard_.get_state(LocalIndex(index)), block, size_class};
-            new_count += static_cast<LocalCount>(is_new);
-          }
-          log.append_updates({updates.data(), affected_count});
-        }
-        change_count += new_count;
-      });
+  keys.apply_assignments([&](std::uint32_t first_index, std::span<const KeyedState> states,
+                             std::span<const SweepAssignment> assignments) {
+    reset_until(first_index + states.back().offset + 1);
+    // The new blocks get the flag below. Of the other states, only those with a value have records.
+    if (!states_.values.empty())
+      mark_duplicates(states_.flags.data() + first_index, states, assignments.data());
+    std::array<KeyedState, 1U << KeyedState::kOffsetBits> affected_states;
+    const KeyedState* const end = select_affected_states(states, assignments.data(), affected_states.data());
+    for (const KeyedState* first = affected_states.data(); first < end; first += kUpdateGroupSize)
+      change_count +=
+          assign_states(first_index, {first, std::min<std::size_t>(kUpdateGroupSize, end - first)},
+                        assignments.data(), log);
+  });
+  reset_until(shard_.local_state_count);
   return change_count;
+}
+
+LocalCount SweepPartition::assign_states(std::uint32_t first_index, std::span<const KeyedState> states,
+                                         const SweepAssignment* assignments, RoundLog& log) {
+  // A store to a flag may alias any member, but no local variable.
+  const auto [blocks, parent_blocks, flags, child_indexes, source_radii] =
+      std::tuple(states_.blocks.data(), states_.parent_blocks.data(), states_.flags.data(),
+                 states_.child_indexes.data(), states_.source_radii.data());
+  const Chunk* const chunks = shard_.chunks.data();
+  const unsigned chunk_bits = shard_.chunk_bits;
+  std::array<BlockMemberUpdate, kUpdateGroupSize> updates;
+  BlockMemberUpdate* update = updates.data();
+  LocalCount new_count = 0;
+  // The outcome of a state is unpredictable, so this loop does not branch on it.
+  for (const KeyedState state : states) {
+    const std::size_t index = first_index + state.offset;
+    prefetch_ahead(blocks + index);
+    prefetch_ahead(parent_blocks + index);
+    const SweepAssignment& assignment = assignments[state.key_index];
+    const auto size_class = static_cast<SizeClass>(assignment.size_class);
+    const bool is_new = assignment.has_new_block();
+    const StateId old_block = blocks[index];
+    const BlockId block(select_value<StateId>(is_new, assignment.block, old_block));
+    blocks[index] = block;
+    parent_blocks[index] = BlockId(select_value<StateId>(is_new, old_block, parent_blocks[index]));
+    child_indexes[index] = assignment.child_index;
+    source_radii[index] = assignment.radius;
+    flags[index] = (flags[index] & ~(kSizeFlags | kIsDuplicate)) | get_class_flags(size_class) |
+                   get_duplicate_flag(state, assignment);
+    const Chunk& chunk = chunks[index >> chunk_bits];
+    *update++ = {to_id(chunk.first_state + (index - chunk.first_index)), block, size_class};
+    new_count += static_cast<LocalCount>(is_new);
+  }
+  log.append_updates({updates.data(), update});
+  return new_count;
 }
 
 Partition SweepPartition::take_partition() {

@@ -35,10 +35,14 @@ class SweepPartition {
   Partition take_partition();
 
  private:
+  /// Returns how many of the `states` get a new block. Requires at most kUpdateGroupSize.
+  LocalCount assign_states(std::uint32_t first_index, std::span<const KeyedState> states,
+                           const SweepAssignment* assignments, RoundLog& log);
+
   const Shard& shard_;
   std::span<const Radius> radii_;
   std::span<const std::uint8_t> weight_exponents_;
-  unsigned weight_shift_;
+  Buffer<StateCount> weights_;  ///< By exponent.
   BlockTable block_table_;
   SweepStates states_;
   SpillStore parent_store_;

@@ -33,7 +33,7 @@ void BlockTable::add_blocks(std::span<const BlockMemberCount> member_counts) {
     StateCount size = 0;
     for (const auto [block, count] : member_counts) {
       size = select_value(block == std::exchange(previous, block), size, 0U) + count;
-      sizes_[slots.get_slot(slots.get_sort_key(block))] = size;
+      sizes_[slots.get_block_slot(block)] = size;
     }
     return;
   }

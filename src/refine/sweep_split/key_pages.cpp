@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "refine/prefetch_ahead.h"
 #include "refine/sweep_split/announced_blocks.h"
 #include "shard/gather.h"
 
@@ -12,7 +13,7 @@ namespace {
 constexpr std::uint64_t kMaxSliceCount = 64;
 // Larger pages combine more keys and have longer sections, but leave the cache.
 constexpr std::size_t kMinPageKeyCount = 1U << 17;
-constexpr std::size_t kMaxPageKeyCount = 1U << 19;
+constexpr std::size_t kMaxPageKeyCount = 1U << KeyedState::kKeyBits;
 constexpr std::size_t kPageKeysPerMessage = 320;
 /// A page can have all states of a rank. One growing array would be copied, and would touch fresh memory.
 constexpr std::size_t kGroupStateCount = 1U << 15;
@@ -24,6 +25,16 @@ constexpr unsigned kHeavyRunBits = 4;
 constexpr unsigned kLightRunBits = 6;
 /// A rank with more heavy blocks than this many announcements may hold does not list them.
 constexpr std::size_t kListedAnnouncementCount = 8;
+
+/// So many keys ahead, the gathering of a section prefetches.
+constexpr std::size_t kGatherDistance = 48;
+
+constexpr unsigned kKeyShift = KeyedState::kOffsetBits + 1;
+constexpr std::uint32_t kOffsetMask = (1U << KeyedState::kOffsetBits) - 1;
+
+std::uint64_t hash_heavy_key(const SweepKey& key) {
+  return (key.fingerprint + (key.block >> kHeavyRunBits)) * 0xD6E8FEB86659FD93;
+}
 
 std::uint32_t choose_slice_count(const Shard& shard, const RefineOptions& options) {
   const std::uint64_t max_state_count = std::uint64_t{shard.placement.get_max_owned_count()}
@@ -51,24 +62,29 @@ KeyPages::KeyPages(const Shard& shard, const RefineOptions& options, const Block
 }
 
 void KeyPages::add_states(std::span<const SweepKey> keys, const std::uint32_t* indexes) {
+  if (keys.empty()) return;
   if (table_.get_keys().size() + keys.size() > max_page_key_count_ ||
       page_state_count_ + keys.size() > max_page_state_count_)
     close_page();
   std::array<std::uint32_t, KeyTable::kMaxBatchSize> key_indexes;
   if (uncombined_page_count_ == 0) {
-    table_.add_keys(keys, key_indexes.data());
+    table_.add_keys</*kAscend=*/true>(keys, key_indexes.data());
   } else {
     table_.append_keys(keys, key_indexes.data());
   }
   find_streams(table_.get_keys().subspan(key_positions_.size()));
-  if (state_groups_.empty() || state_groups_.back().size() + keys.size() > kGroupStateCount)
-    state_groups_.emplace_back().reserve(std::min(kGroupStateCount, max_page_state_count_));
+  const bool starts_group =
+      state_groups_.empty() || state_groups_.back().size() + keys.size() > kGroupStateCount;
+  if (starts_group) state_groups_.emplace_back().reserve(std::min(kGroupStateCount, max_page_state_count_));
+  const std::uint32_t first_index = indexes[0] & ~kOffsetMask;
+  if (starts_group || state_runs_.back().first_index != first_index) state_runs_.push_back({first_index, 0});
+  state_runs_.back().state_count += narrow_cast(keys.size());
   Buffer<KeyedState>& group = state_groups_.back();
   group.resize(group.size() + keys.size());
   page_state_count_ += keys.size();
   KeyedState* states = group.end() - keys.size();
   for (std::size_t item = 0; item < keys.size(); ++item)
-    states[item] = std::bit_cast<KeyedState>(pack_pair(key_indexes[item], indexes[item]));
+    states[item] = std::bit_cast<KeyedState>(key_indexes[item] << kKeyShift | (indexes[item] & kOffsetMask));
 }
 
 void KeyPages::finish_keys() {
@@ -89,13 +105,11 @@ void KeyPages::for_each_section(const Page& page, std::uint32_t slice, Rank rece
 
 void KeyPages::add_heavy_blocks(std::span<const SweepKey> keys) {
   if (heavy_blocks_.size() > max_heavy_block_count_) return;
-  // Most keys find their block here. A light one counts as found, so that it takes no branch of its own.
   constexpr unsigned kCacheBits = 12;
-  std::array<StateId, 1U << kCacheBits> cache;
-  cache.fill(kNoState);
+  if (heavy_block_cache_.empty()) heavy_block_cache_.assign(1U << kCacheBits, kNoState);
   for (const SweepKey& key : keys) {
-    StateId& entry = cache[hash_to_slot(key.block, kCacheBits)];
-    if (select_value(key.is_heavy(), key.block, entry) == entry) continue;
+    StateId& entry = heavy_block_cache_[hash_to_slot(key.block, kCacheBits)];
+    if (key.block == entry) continue;
     heavy_blocks_.insert(entry = key.block);
     if (heavy_blocks_.size() > max_heavy_block_count_) return;
   }
@@ -113,7 +127,6 @@ void KeyPages::close_page() {
   if (page_state_count_ == 0) return;
   const std::size_t key_count = table_.get_keys().size();
   key_count_ += key_count;
-  add_heavy_blocks(table_.get_keys());
   touched_count_ += page_state_count_;
   if (uncombined_page_count_ != 0) {
     --uncombined_page_count_;
@@ -128,16 +141,18 @@ void KeyPages::close_page() {
   const std::uint32_t* positions = key_positions_.data();
   std::uint32_t seen_count = 0;
   for (Buffer<KeyedState>& group : state_groups_) {
-    std::ranges::transform(group, group.begin(), [&](KeyedState state) {
+    std::ranges::transform(group, group.begin(), [&](const KeyedState& state) {
+      prefetch_ahead(&state);
       const auto is_first = static_cast<std::uint32_t>(state.key_index == seen_count);
       seen_count += is_first;
-      return std::bit_cast<KeyedState>(
-          pack_pair(positions[state.key_index] | (1 - is_first) << 31, state.index));
+      return std::bit_cast<KeyedState>(positions[state.key_index] << kKeyShift |
+                                       (1 - is_first) << KeyedState::kOffsetBits | state.offset);
     });
     group.shrink_to_fit();
     page.state_groups.push_back(store_.store_values(std::move(group)));
   }
   state_groups_.clear();
+  page.state_runs = std::move(state_runs_);
   page_state_count_ = 0;
   key_positions_.clear();
   table_.clear_keys();
@@ -149,27 +164,26 @@ void KeyPages::find_streams(std::span<const SweepKey> keys) {
   // A store to `streams` may alias any member, but no local variable.
   const BlockOrder block_order = layout_;
   const RankShares& shares = shard_.placement.get_shares();
-  const std::uint64_t slice_count = slice_count_;
-  const Rank rank_count = shard_.rank_count;
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const SweepKey& key = keys[index];
-    const std::uint64_t hash = mix_bits(select_value<std::uint64_t>(
-        key.is_heavy(), key.fingerprint + (key.block >> kHeavyRunBits), key.block >> kLightRunBits));
-    const std::uint32_t bucket =
-        block_order.get_sort_key_bucket(block_order.get_sort_key(BlockId(key.block)));
-    const Rank receiver = shares.find_owner(
-        select_value<std::uint64_t>(key.is_heavy(), get_high(hash),
-                                    std::uint64_t{bucket} << (32 - block_order.get_bucket_bits())),
-        32);
-    streams[index] =
-        2 * (get_high(get_low(hash) * slice_count) * rank_count + receiver) + (key.is_heavy() ? 1 : 0);
+    const std::uint64_t bucket = block_order.get_bucket(BlockId(key.block));
+    const std::uint64_t fraction = select_value(key.is_heavy(), hash_heavy_key(key) >> 32,
+                                                bucket << (32 - block_order.get_bucket_bits()));
+    streams[index] = 2 * shares.find_owner(fraction, 32) + (key.is_heavy() ? 1 : 0);
+  }
+  for (std::size_t index = 0; slice_count_ > 1 && index < keys.size(); ++index) {
+    const SweepKey& key = keys[index];
+    const std::uint64_t hash = mix_bits(
+        select_value<std::uint64_t>(key.is_heavy(), hash_heavy_key(key), key.block >> kLightRunBits));
+    streams[index] += get_stream(get_high(get_low(hash) * std::uint64_t{slice_count_}), 0);
   }
   for (const std::uint32_t stream : std::span(streams, keys.size())) ++stream_sizes_[stream];
 }
 
 /// A counting sort, so the states of each stream still ascend. Returns Page::key_offsets.
 Buffer<std::uint32_t> KeyPages::sort_by_stream() {
-  sorted_keys_.resize(key_positions_.size());
+  sorted_keys_.resize(key_positions_.size() + kGatherDistance);
+  std::ranges::fill(std::span(sorted_keys_).last(kGatherDistance), 0);
   std::exclusive_scan(stream_sizes_.begin(), stream_sizes_.end(), stream_sizes_.begin(), 0U);
   Buffer<std::uint32_t> offsets = stream_sizes_;
   const auto [cursors, sorted_keys] = std::pair(stream_sizes_.data(), sorted_keys_.data());
@@ -192,13 +206,15 @@ KeyPages::PageSlice KeyPages::encode_slice(const Page& page, std::uint32_t slice
     for_each_section(page, slice, receiver, [&](std::size_t first, std::size_t count) {
       section_.resize(count);
       SweepKey* output = section_.data();
-      for (std::size_t position = first; position < first + count; ++position) {
-        prefetch_to_l2(&keys[sorted_keys[std::min(position + kPrefetchDistance, sorted_keys.size() - 1)]]);
-        *output++ = keys[sorted_keys[position]];
+      for (const std::uint32_t& index : sorted_keys.subspan(first, count)) {
+        __builtin_prefetch(&keys[(&index)[kGatherDistance]]);
+        *output++ = keys[index];
       }
-      if (!section_[0].is_heavy()) {
+      if (section_[0].is_heavy()) {
+        add_heavy_blocks(section_);
+      } else {
         const BlockSlots slots = layout_.get_slots(receiver);
-        for (SweepKey& key : section_) key.block = slots.get_slot(slots.get_sort_key(BlockId(key.block)));
+        for (SweepKey& key : section_) key.block = slots.get_block_slot(BlockId(key.block));
       }
       codec_.append_keys(sections, receiver, section_, values_);
     });
@@ -253,7 +269,12 @@ void KeyPages::apply_assignments(PageVisitor visit) {
     assignments.reserve(page.key_offsets.back());
     for (PageSlice& slice : std::span(page.slices).subspan(1))
       assignments.append(slice.assignments.take_values());
-    for (StoredBuffer<KeyedState>& group : page.state_groups) visit(group.take_values(), assignments);
+    const StateRun* run = page.state_runs.data();
+    for (StoredBuffer<KeyedState>& group : page.state_groups) {
+      const Buffer<KeyedState> states = group.take_values();
+      for (std::size_t first = 0; first < states.size(); first += run++->state_count)
+        visit(run->first_index, {&states[first], run->state_count}, assignments);
+    }
   }
 }
 

@@ -17,9 +17,12 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// A state with a nonzero fingerprint.
 struct KeyedState {
-  std::uint32_t index;  ///< A LocalIndex.
-  std::uint32_t key_index : 31;
-  std::uint32_t is_duplicate : 1;  ///< Whether a lower state has the same key.
+  static constexpr unsigned kOffsetBits = 12;
+  static constexpr unsigned kKeyBits = 19;
+
+  std::uint32_t offset : kOffsetBits;  ///< The low bits of its LocalIndex.
+  std::uint32_t is_duplicate : 1;      ///< Whether a lower state has the same key.
+  std::uint32_t key_index : kKeyBits;
 };
 
 /// The slices from `first` up to, but not including, `end`.
@@ -32,8 +35,10 @@ struct SliceRange {
 /// page keeps until the assignments arrive can spill.
 class KeyPages {
  public:
-  /// Receives some touched states of a page, in ascending order, and the assignments of the page's keys.
-  using PageVisitor = absl::FunctionRef<void(std::span<const KeyedState>, std::span<const SweepAssignment>)>;
+  /// Receives the LocalIndex of offset 0, some touched states of a page in ascending order, and the
+  /// assignments of the page's keys.
+  using PageVisitor =
+      absl::FunctionRef<void(std::uint32_t, std::span<const KeyedState>, std::span<const SweepAssignment>)>;
 
   /// The arguments outlive this object.
   KeyPages(const Shard& shard, const RefineOptions& options, const BlockLayout& layout, const SweepHash& hash,
@@ -44,7 +49,8 @@ class KeyPages {
 
   const SweepHash& get_hash() const { return hash_; }
 
-  /// Adds a key for each of at most KeyTable::kMaxBatchSize states. Their `indexes` ascend over all calls.
+  /// Adds a key for each of at most KeyTable::kMaxBatchSize states. Their `indexes` ascend over all calls,
+  /// and within one differ only in KeyedState::offset.
   void add_states(std::span<const SweepKey> keys, const std::uint32_t* indexes);
 
   /// Follows the last add_states.
@@ -77,11 +83,18 @@ class KeyPages {
     StoredBuffer<SweepAssignment> assignments;
   };
 
+  /// Consecutive elements of a group of states, whose indexes differ only in KeyedState::offset.
+  struct StateRun {
+    std::uint32_t first_index;
+    std::uint32_t state_count;
+  };
+
   /// Its keys are ordered by their *stream*: slice, receiver, and whether they are heavy.
   struct Page {
     Buffer<std::uint32_t> key_offsets;  ///< By stream, and then the key count.
     std::vector<PageSlice> slices;
     std::vector<StoredBuffer<KeyedState>> state_groups;
+    Buffer<StateRun> state_runs;
   };
 
   std::uint32_t get_stream(std::uint32_t slice, Rank receiver) const {
@@ -90,6 +103,7 @@ class KeyPages {
   /// Calls `visit(first_key, key_count)` for the sections of `page` in `slice` that go to `receiver`.
   void for_each_section(const Page& page, std::uint32_t slice, Rank receiver, auto visit) const;
   void find_streams(std::span<const SweepKey> keys);
+  /// Requires heavy `keys`.
   void add_heavy_blocks(std::span<const SweepKey> keys);
   void close_page();
   Buffer<std::uint32_t> sort_by_stream();
@@ -106,6 +120,7 @@ class KeyPages {
   std::size_t max_page_state_count_;
   std::size_t max_heavy_block_count_;
   boost::unordered_flat_set<StateId> heavy_blocks_;  ///< Incomplete above `max_heavy_block_count_`.
+  Buffer<StateId> heavy_block_cache_;                ///< Some of `heavy_blocks_`, by their hash.
   std::vector<Page> pages_;
   LocalCount key_count_ = 0;
   LocalCount touched_count_ = 0;
@@ -113,11 +128,12 @@ class KeyPages {
   // Of the open page.
   KeyTable table_;
   std::vector<Buffer<KeyedState>> state_groups_;
+  Buffer<StateRun> state_runs_;
   std::size_t page_state_count_ = 0;
   Buffer<std::uint32_t> stream_sizes_;
   Buffer<std::uint32_t>
       key_positions_;  ///< By key: its stream, and after sort_by_stream its index in their order.
-  Buffer<std::uint32_t> sorted_keys_;  ///< The inverse of `key_positions_`.
+  Buffer<std::uint32_t> sorted_keys_;  ///< The inverse of `key_positions_`, and padding for prefetches.
   Buffer<SweepKey> section_;
 };
 

@@ -10,6 +10,8 @@ class KeyTable {
   static constexpr std::size_t kMaxBatchSize = 256;
 
   /// Adds at most kMaxBatchSize keys, and sets `key_indexes[i]` to the index of `batch[i]` in get_keys.
+  /// `kAscend` promises that the states of the keys ascend over all calls.
+  template <bool kAscend = false>
   void add_keys(std::span<const SweepKey> batch, std::uint32_t* key_indexes);
 
   /// Like add_keys, but merges nothing. After it, add_keys requires clear_keys.
@@ -18,18 +20,25 @@ class KeyTable {
   /// In the order of their first occurrence.
   std::span<SweepKey> get_keys() { return keys_; }
 
-  void reserve_keys(std::size_t count) { keys_.reserve(count + kMaxBatchSize); }
+  void reserve_keys(std::size_t count) {
+    reserved_count_ = count;
+    keys_.reserve(count + kMaxBatchSize);
+  }
+
+  /// Frees the memory that only add_keys needs.
+  void release_entries() { entries_ = {}; }
 
   /// Keeps the memory.
   void clear_keys();
 
  private:
-  void resize_table(unsigned table_bits);
+  void grow_table();
 
   Buffer<SweepKey> keys_;
   /// Linear probing. An entry is 0, or has 1 + an index into `keys_` in its low `table_bits_`, and further
   /// bits of the hash above them.
   Buffer<std::uint32_t> entries_;
+  std::size_t reserved_count_ = 0;
   unsigned table_bits_ = 0;
   bool has_entries_ = false;
 };

@@ -1,5 +1,6 @@
 #include "refine/sweep_split/subblock_finder.h"
 
+#include "refine/prefetch_ahead.h"
 #include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -52,6 +53,7 @@ void SubblockFinder::add_light_keys(std::span<SweepKey> batch, std::uint32_t* re
     if ((size & kIsTouched) == 0) {
       sizes[key.block] = kIsTouched | block_count;
       references[item] = block_count;
+      prefetch_ahead(&blocks[block_count]);
       blocks[block_count] = {key, size, block_count};
       ++block_count;
     } else if (SweepKey& subblock = blocks[size ^ kIsTouched].first_subblock;
@@ -78,9 +80,11 @@ const SweepKey& SubblockFinder::get_subblock(std::uint32_t reference) {
 }
 
 FoundSubblocks SubblockFinder::find_subblocks(HeavyTallies& tallies) && {
+  table_.release_entries();
   const std::span<const SweepKey> others = table_.get_keys();
   for (std::uint32_t index = 0; index < others.size(); ++index) {
     const SweepKey& other = others[index];
+    prefetch_ahead(&other);
     if (other.is_heavy()) continue;
     LightBlock& block = light_blocks_[other.block];
     block.untouched_size -= narrow_cast(other.weighted_size);
@@ -95,6 +99,7 @@ FoundSubblocks SubblockFinder::find_subblocks(HeavyTallies& tallies) && {
   Buffer<std::uint32_t> child_counts(block_count);
   for (std::uint32_t index = 0; index < block_count; ++index) {
     LightBlock& block = light_blocks_[index];
+    prefetch_ahead(&block);
     const SweepKey& first = block.first_subblock;
     const StateCount remainder_size = block.untouched_size - first.weighted_size;
     block_sizes_[first.block] = select_value(remainder_size != 0, remainder_size, first.weighted_size);
@@ -105,6 +110,7 @@ FoundSubblocks SubblockFinder::find_subblocks(HeavyTallies& tallies) && {
   }
   for (std::uint32_t index = 0; index < others.size(); ++index) {
     const SweepKey& other = others[index];
+    prefetch_ahead(&other);
     ChildIndex child_index = 1;
     if (other.is_heavy()) {
       found.heavy_subblocks.push_back({block_count + index, tallies.add_subblock(other)});

@@ -12,8 +12,9 @@ class SweepHash {
   SweepHash(const RefineOptions& options, const Shape& shape)
       : value_coefficient_(static_cast<std::uint64_t>(draw_hash_coefficient(options, shape.symbol_count)) |
                            1),
-        light_mask_(~std::uint64_t{0} << (64 - 8 * get_light_fingerprint_size(shape.state_count)) &
-                    ~std::uint64_t{1}) {}
+        masks_{
+            ~std::uint64_t{0} << (64 - 8 * get_light_fingerprint_size(shape.state_count)) & ~std::uint64_t{1},
+            ~std::uint64_t{1}} {}
 
   static Buffer<std::uint64_t> draw_symbol_coefficients(const RefineOptions& options, const Shape& shape) {
     Buffer<std::uint64_t> coefficients(shape.symbol_count);
@@ -35,12 +36,10 @@ class SweepHash {
   }
 
  private:
-  std::uint64_t get_mask(bool is_heavy) const {
-    return select_value(is_heavy, ~std::uint64_t{1}, light_mask_);
-  }
+  std::uint64_t get_mask(bool is_heavy) const { return masks_[is_heavy ? 1 : 0]; }
 
   std::uint64_t value_coefficient_;
-  std::uint64_t light_mask_;
+  std::array<std::uint64_t, 2> masks_;  ///< Of a light and of a heavy block.
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

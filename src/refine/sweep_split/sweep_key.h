@@ -15,6 +15,11 @@ struct SweepKey {
   void merge_key(const SweepKey& other) {
     source = select_value(other.first_state < first_state, other.source, source);
     first_state = std::min(first_state, other.first_state);
+    add_members(other);
+  }
+
+  /// Like merge_key, if `other` has a greater `first_state`.
+  void add_members(const SweepKey& other) {
     weighted_size += other.weighted_size;
     radius = std::min(radius, other.radius);
   }
