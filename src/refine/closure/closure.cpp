@@ -5,6 +5,7 @@
 #include "refine/closure/closure.h"
 
 #include "refine/closure/radii.h"
+#include "refine/prefetch_ahead.h"
 #include "refine/sweep_states.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -65,15 +66,22 @@ void sort_distinct_nodes(Buffer<std::uint32_t>& nodes, std::uint32_t node_count)
 }
 
 /// `states` are those of the run of `records`.
-void raise_values(const LocalIndex* states, std::span<const ValueRecord> records, ClosureValue* values,
+void raise_values(const LocalIndex* states, Buffer<ValueRecord> records, ClosureValue* values,
                   std::uint8_t* flags) {
   for (const ValueRecord& record : records) __builtin_prefetch(&states[record.position]);
+  for (ValueRecord& record : records) {
+    record.position = states[record.position];
+    __builtin_prefetch(&values[record.position], /*rw=*/1);
+    __builtin_prefetch(&flags[record.position], /*rw=*/1);
+  }
   for (const ValueRecord& record : records) {
-    const LocalIndex state = states[record.position];
+    const std::uint32_t state = record.position;
     const ClosureValue old_value = values[state];
-    const ClosureValue value = select_value((flags[state] & kIsAlone) != 0, 0U, record.get_value());
-    values[state] = std::max(old_value, value);
-    flags[state] |= value > old_value ? kHasRisen : 0;
+    const std::uint8_t old_flags = flags[state];
+    // Whether a value rises is unpredictable, so this loop does not branch on it.
+    const ClosureValue value = select_value((old_flags & kIsAlone) != 0, 0U, record.get_value());
+    values[state] = select_value(value > old_value, value, old_value);
+    flags[state] = old_flags | select_value<std::uint8_t>(value > old_value, kHasRisen, 0);
   }
 }
 
@@ -264,6 +272,8 @@ std::uint64_t Closure::send_sources() {
     std::uint32_t* end = positions.data();
     // A store to an address that depends on a flag would delay the load of the next flag.
     for (std::size_t first = 0; first < positions.size(); first += Bitmap::kWordBits) {
+      for (std::size_t line = 0; line < Bitmap::kWordBits; line += 16)
+        prefetch_ahead(states + std::min(first + line, positions.size()));
       std::uint64_t mask = 0;
 #pragma GCC unroll 4
       for (std::size_t position = std::min(first + Bitmap::kWordBits, positions.size()); position-- > first;)
