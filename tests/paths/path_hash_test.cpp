@@ -4,6 +4,7 @@
 
 #include <map>
 #include <mutex>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -147,7 +148,7 @@ TEST(SymbolVotesTest, EqualTheNaiveSumsOnEveryRank) {
       Buffer<std::uint8_t> exponents;
       for (LocalIndex index{}; index < shard.local_state_count; ++index)
         exponents.push_back(shard.get_state(index) % 3);
-      SymbolVotes votes = count_votes(shard, graph, make_states(shard, graph), exponents, ranking);
+      SymbolVotes votes = count_votes(shard, graph, make_states(shard, graph), exponents, {}, ranking);
       Outbox<std::byte> messages(rank_count, Bytes(shard.rank, std::byte{7}));
       const std::vector<Summary> summaries = exchange_with_votes(shard, messages, {shard.rank}, votes);
       EXPECT_THAT(votes.get_supports(), testing::ElementsAreArray(supports));
@@ -158,6 +159,34 @@ TEST(SymbolVotesTest, EqualTheNaiveSumsOnEveryRank) {
       }
     });
   }
+}
+
+TEST(SymbolVotesTest, AreSampledEquallyOnAnyRanksAndWithoutBias) {
+  constexpr std::uint64_t kSeedCount = 200;
+  const Automaton input = make_input();
+  std::uint64_t voter_count = 0;
+  for (StateId state = 0; state < kStateCount; ++state) voter_count += get_child_index(state) != 0 ? 1 : 0;
+  const auto sum_votes = [&](Rank rank_count, std::uint64_t total_weight) {
+    std::vector<std::uint64_t> sums(kSeedCount);
+    std::mutex mutex;
+    run_on_swept_ranks(input, rank_count, [&](const Shard& shard, const SweepGraph& graph) {
+      const SweepStates states = make_states(shard, graph);
+      const Buffer<std::uint8_t> exponents(shard.local_state_count, 0);
+      for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+        const SymbolVotes votes =
+            count_votes(shard, graph, states, exponents, {total_weight, seed, /*chunk_count=*/4}, {});
+        const std::lock_guard lock(mutex);
+        for (const std::uint64_t choice : votes.get_choices()) sums[seed] += choice;
+      }
+    });
+    return sums;
+  };
+  const auto expected = static_cast<double>(sum_votes(1, /*total_weight=*/0)[0]);
+  const std::vector<std::uint64_t> sums = sum_votes(1, voter_count);
+  EXPECT_EQ(sum_votes(4, voter_count), sums);
+  EXPECT_LT(std::ranges::min(sums), std::ranges::max(sums));
+  EXPECT_NEAR(static_cast<double>(std::reduce(sums.begin(), sums.end())) / kSeedCount, expected,
+              expected / 8);
 }
 
 }  // namespace

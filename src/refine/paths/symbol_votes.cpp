@@ -44,6 +44,31 @@ class VoteCache {
   std::array<Entry, 1U << kSlotBits> entries_{};
 };
 
+/// Calls `visit(first_row, end_row)` for the groups of rows that have a nonzero element in `child_indexes`.
+void for_each_voter_group(std::span<const ChildIndex> child_indexes, auto visit) {
+  for (std::size_t first = 0; first < child_indexes.size(); first += kVoterGroupSize) {
+    const std::size_t end = std::min(first + kVoterGroupSize, child_indexes.size());
+    if (!are_zeros(first, end, [&](std::size_t row) { return child_indexes[row]; })) visit(first, end);
+  }
+}
+
+std::uint64_t sum_voter_weights(std::span<const ChildIndex> child_indexes,
+                                std::span<const std::uint8_t> exponents) {
+  std::uint64_t sum = 0;
+  for_each_voter_group(child_indexes, [&](std::size_t first, std::size_t end) {
+    for (std::size_t row = first; row < end; ++row)
+      sum += std::uint64_t{child_indexes[row] != 0} << exponents[row];
+  });
+  return sum;
+}
+
+/// Returns how many times the voters of `chunk`, which weigh `weight`, count: 0 if `sample` omits them.
+std::uint64_t choose_vote_factor(const VoteSample& sample, const Chunk& chunk, std::uint64_t weight) {
+  if (weight == 0) return 0;
+  const std::uint64_t factor = std::max<std::uint64_t>(sample.total_weight / sample.chunk_count / weight, 1);
+  return mix_bits(fold_pair(chunk.first_state, sample.seed)) % factor == 0 ? factor : 0;
+}
+
 }  // namespace
 
 void SymbolVotes::add_vote(std::uint32_t first_symbol, SymbolMask symbols, std::uint64_t weight,
@@ -69,31 +94,26 @@ void SymbolVotes::add_encoded_votes(ByteSpan encoded) {
 }
 
 SymbolVotes count_votes(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
-                        std::span<const std::uint8_t> weight_exponents,
+                        std::span<const std::uint8_t> weight_exponents, const VoteSample& sample,
                         std::span<const std::uint32_t> ranking) {
-  const ChildIndex* child_indexes = states.child_indexes.data();
-  Buffer<std::uint8_t> was_renumbered(graph.get_slot_count());
-  std::transform(child_indexes + states.flags.size(), child_indexes + was_renumbered.size(),
-                 std::transform(states.flags.begin(), states.flags.end(), was_renumbered.begin(),
-                                [](std::uint8_t flags) { return flags & kWasRenumbered; }),
-                 [](auto child_index) { return child_index != 0 ? 1 : 0; });
+  const auto was_renumbered = [flags = states.flags.data(), child_indexes = states.child_indexes.data(),
+                               state_count = shard.local_state_count](Slot slot) {
+    return slot < state_count ? (flags[slot] & kWasRenumbered) != 0 : child_indexes[slot] != 0;
+  };
   SymbolVotes votes(shard.shape.symbol_count);
   for (std::uint32_t first_symbol = 0; first_symbol < shard.shape.symbol_count; first_symbol += kMaskBits) {
     VoteCache cache(first_symbol, ranking, votes);
     for (const Chunk& chunk : shard.chunks) {
-      const std::span children(&child_indexes[chunk.first_index], chunk.state_count);
-      const auto get_child_index = [&](std::size_t row) { return children[row]; };
-      if (are_zeros(0, children.size(), get_child_index)) continue;
-      const std::span<const SymbolMask> masks = graph.mask_symbols(
-          chunk, first_symbol, [flags = was_renumbered.data()](Slot slot) { return flags[slot] != 0; });
-      for (std::size_t first = 0; first < children.size(); first += kVoterGroupSize) {
-        const std::size_t end = std::min(first + kVoterGroupSize, children.size());
-        if (are_zeros(first, end, get_child_index)) continue;
+      const std::span children(&states.child_indexes[chunk.first_index], chunk.state_count);
+      const std::span exponents = weight_exponents.subspan(chunk.first_index, chunk.state_count);
+      const std::uint64_t factor = choose_vote_factor(sample, chunk, sum_voter_weights(children, exponents));
+      if (factor == 0) continue;
+      const std::span<const SymbolMask> masks = graph.mask_symbols(chunk, first_symbol, was_renumbered);
+      for_each_voter_group(children, [&](std::size_t first, std::size_t end) {
         for (std::size_t row = first; row < end; ++row) {
-          if (children[row] != 0)
-            cache.add_voter(masks[row], std::uint64_t{1} << weight_exponents[chunk.first_index + row]);
+          if (children[row] != 0) cache.add_voter(masks[row], factor << exponents[row]);
         }
-      }
+      });
     }
     cache.flush_entries();
   }

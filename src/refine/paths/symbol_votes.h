@@ -32,9 +32,18 @@ class SymbolVotes {
   std::vector<std::uint64_t> sums_;
 };
 
+/// Selects the chunks whose states vote. A chunk with a `k`-th of `total_weight / chunk_count` is selected
+/// once in `k` times, and then counts `k` times. So at most about 2 * `chunk_count` chunks are read, the sums
+/// are unbiased, and no chunk adds more to their error than that weight.
+struct VoteSample {
+  std::uint64_t total_weight = 0;  ///< About that of the voters of all ranks. With 0, all vote.
+  std::uint64_t seed = 0;
+  std::uint64_t chunk_count = 256;
+};
+
 /// Returns the votes of this rank. Call it after a split, while the ghosts have the old child indexes.
 SymbolVotes count_votes(const Shard& shard, const SweepGraph& graph, const SweepStates& states,
-                        std::span<const std::uint8_t> weight_exponents,
+                        std::span<const std::uint8_t> weight_exponents, const VoteSample& sample,
                         std::span<const std::uint32_t> ranking);
 
 /// Collective. A MessageExchange that also replaces `votes` by their sum over all ranks. Returns the

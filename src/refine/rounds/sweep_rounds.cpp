@@ -155,7 +155,8 @@ class SweepRounds {
     SymbolVotes votes(shard_.shape.symbol_count);
     if (has_rules_ && schedule_.needs_votes()) {
       shard_.report_step({"counting votes"});
-      votes = count_votes(shard_, graph_, states_, regions_.get_weight_exponents(), schedule_.get_ranking());
+      votes = count_votes(shard_, graph_, states_, regions_.get_weight_exponents(),
+                          {totals_.renumbered_size, rounds_.get_round()}, schedule_.get_ranking());
     }
     shard_.report_step({"sending changes"});
     RoundOutcome outcome{totals_.new_block_count, 0, raised_count, totals_.renumbered_size};
