@@ -40,9 +40,7 @@ void LoadedPiece::spill_bytes(ScratchWriter& writer) {
   encoded = {};
 }
 
-std::vector<std::vector<PieceLocation>> distribute_pieces(
-    const Shard& shard, std::span<const Dataset* const> datasets,
-    const std::function<Rank(std::size_t, StateNumber)>& get_rank) {
+PieceLists read_directories(const Shard& shard, std::span<const Dataset* const> datasets) {
   Outbox<DatasetItem<DatasetSegment>> assignments(shard.rank_count);
   for (std::size_t dataset = 0; dataset < datasets.size() && shard.rank == 0; ++dataset) {
     const Dataset& segments = *datasets[dataset];
@@ -58,12 +56,22 @@ std::vector<std::vector<PieceLocation>> distribute_pieces(
     segment_datasets.emplace(segment.segment.locator, dataset);
   }
 
-  Outbox<DatasetItem<PieceLocation>> outbox(shard.rank_count);
+  PieceLists lists(datasets.size());
   for (const PieceLocation& piece : read_piece_locations(shard.store, assigned)) {
     for (auto [entry, end] = segment_datasets.equal_range(piece.range.segment.locator); entry != end; ++entry)
-      outbox.at(get_rank(entry->second, piece.first_state)).push_back({entry->second, piece});
+      lists[entry->second].push_back(piece);
   }
-  std::vector<std::vector<PieceLocation>> pieces(datasets.size());
+  return lists;
+}
+
+PieceLists route_pieces(const Shard& shard, std::span<const std::vector<PieceLocation>> lists,
+                        const PieceRouter& get_rank) {
+  Outbox<DatasetItem<PieceLocation>> outbox(shard.rank_count);
+  for (std::size_t dataset = 0; dataset < lists.size(); ++dataset) {
+    for (const PieceLocation& piece : lists[dataset])
+      outbox.at(get_rank(dataset, piece.first_state)).push_back({dataset, piece});
+  }
+  PieceLists pieces(lists.size());
   for (const auto& message : exchange_records(shard.communicator, outbox).messages) {
     for (const auto& [dataset, piece] : message) pieces[dataset].push_back(piece);
   }
@@ -86,14 +94,15 @@ void require_range_coverage(std::span<const Chunk> ranges, std::span<const Piece
   }
 }
 
-std::vector<std::vector<PieceLocation>> locate_owned_pieces(const Shard& shard,
-                                                            std::span<const Dataset* const> datasets) {
-  const auto get_rank = [&](std::size_t /*dataset*/, StateNumber state) {
-    return find_piece_owner(shard, state);
-  };
-  std::vector<std::vector<PieceLocation>> lists = distribute_pieces(shard, datasets, get_rank);
-  for (const std::vector<PieceLocation>& pieces : lists) require_chunk_coverage(shard, pieces);
-  return lists;
+PieceLists route_to_owners(const Shard& shard, std::span<const std::vector<PieceLocation>> lists) {
+  PieceLists owned_lists = route_pieces(
+      shard, lists, [&](std::size_t /*dataset*/, StateNumber state) { return find_piece_owner(shard, state); });
+  for (const std::vector<PieceLocation>& pieces : owned_lists) require_chunk_coverage(shard, pieces);
+  return owned_lists;
+}
+
+PieceLists locate_owned_pieces(const Shard& shard, std::span<const Dataset* const> datasets) {
+  return route_to_owners(shard, read_directories(shard, datasets));
 }
 
 std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset) {

@@ -29,11 +29,23 @@ struct LoadedPiece : Piece {
   std::optional<ScratchRecord> spilled;
 };
 
-/// Sends the location of each piece of `datasets[i]` to the rank `get_rank(i, first_state)`. Returns this
-/// rank's pieces of each dataset in ascending order. Each directory is read by one rank.
-std::vector<std::vector<PieceLocation>> distribute_pieces(
-    const Shard& shard, std::span<const Dataset* const> datasets,
-    const std::function<Rank(std::size_t, StateNumber)>& get_rank);
+/// Some pieces of each of several datasets.
+using PieceLists = std::vector<std::vector<PieceLocation>>;
+/// Gets the index of a dataset and the first state of a piece.
+using PieceRouter = std::function<Rank(std::size_t, StateNumber)>;
+
+/// Collective: one exchange. Each directory of `datasets` is read by one rank, which gets its pieces.
+PieceLists read_directories(const Shard& shard, std::span<const Dataset* const> datasets);
+
+/// Collective: one exchange. Sends each piece of `lists` to the rank that `get_rank` returns. Returns this
+/// rank's pieces of each dataset in ascending order.
+PieceLists route_pieces(const Shard& shard, std::span<const std::vector<PieceLocation>> lists,
+                        const PieceRouter& get_rank);
+
+inline PieceLists distribute_pieces(const Shard& shard, std::span<const Dataset* const> datasets,
+                                    const PieceRouter& get_rank) {
+  return route_pieces(shard, read_directories(shard, datasets), get_rank);
+}
 
 /// Throws CorruptDataError unless the ascending `pieces` cover each of the ascending `ranges` exactly.
 void require_range_coverage(std::span<const Chunk> ranges, std::span<const PieceLocation> pieces);
@@ -56,6 +68,9 @@ std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset
 /// The same for several `datasets`, at the latency of one.
 std::vector<std::vector<PieceLocation>> locate_owned_pieces(const Shard& shard,
                                                             std::span<const Dataset* const> datasets);
+
+/// The same for a result of read_directories.
+PieceLists route_to_owners(const Shard& shard, std::span<const std::vector<PieceLocation>> lists);
 
 /// Returns the encoded bytes of `pieces`. Not collective.
 std::vector<SharedBytes> read_pieces(SegmentStore& store, std::span<const PieceLocation> pieces);

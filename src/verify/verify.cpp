@@ -18,6 +18,7 @@ struct LocalInput {
   Buffer<StateId> state_map;
   Buffer<SearchDepth> search_depths;  ///< Empty if none are stored, or if the input rows have been checked.
   std::vector<TaskPiece> pieces;      ///< Empty if those have been checked.
+  PieceLists output_directories;      ///< Read with those of the input, for locate_output_pieces.
 };
 
 Buffer<StateId> read_ids(const Shard& shard, const VerificationTask& task,
@@ -54,9 +55,13 @@ LocalInput read_local_input(const Shard& shard, const VerificationTask& task, Ch
   std::vector datasets{&task.quotient.state_map};
   if (reads_depths) datasets.push_back(&task.quotient.search_depths);
   if (reads_rows) datasets.push_back(&task.input.rows);
-  const auto locations = locate_owned_pieces(shard, datasets);
+  const std::ptrdiff_t input_dataset_count = std::ssize(datasets);
+  std::ranges::copy(list_output_datasets(task.quotient), std::back_inserter(datasets));
+  PieceLists directories = read_directories(shard, datasets);
+  const PieceLists locations = route_to_owners(shard, std::span(directories).first(input_dataset_count));
+  directories.erase(directories.begin(), directories.begin() + input_dataset_count);
 
-  LocalInput input{read_ids(shard, task, locations[0])};
+  LocalInput input{.state_map = read_ids(shard, task, locations[0]), .output_directories = std::move(directories)};
   if (reads_depths) input.search_depths = read_ids(shard, task, locations[1]);
   if (reads_rows) {
     for (const PieceLocation& location : locations.back()) input.pieces.push_back({location});
@@ -136,7 +141,7 @@ std::size_t choose_batch_bytes(const Context& context) {
 /// the totals of all ranks.
 Totals sweep_rows(const Context& context, LocalInput input, std::optional<DistinctKeys>& keys,
                   Buffer<VerifiedPiece>& verified) {
-  const OutputPieces output_pieces = locate_output_pieces(context);
+  const OutputPieces output_pieces = locate_output_pieces(context, std::exchange(input.output_directories, {}));
   CertificateReader reader(context, output_pieces);
   PrefetchedPieces first_rows(context.shard.store, output_pieces.rows, choose_batch_bytes(context) / 4);
   const StripedLayout striped_layout(context.shard, context.layout);

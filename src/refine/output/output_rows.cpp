@@ -125,6 +125,8 @@ void write_output_rows(const RefineContext& context, StateMap state_map) {
   shared_map.set_local_values(state_map.output_states);
   // The earlier phases have given all ranks similar work. This exchange also publishes `shared_map`.
   shard.rank_speeds->update_speeds(shard.communicator, {.processor = read_clock(CLOCK_THREAD_CPUTIME_ID)});
+  // No exchange follows soon, so a rank that is slow at this delays no other.
+  state_map.start_writes(context);
   const std::vector<ChunkBatch> ranges = plan_batches(
       shard, checkpoint.output_chunk_count,
       shard.profile.is_resumable

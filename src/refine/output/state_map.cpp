@@ -4,7 +4,6 @@
 #include "refine/output/birth_rounds.h"
 #include "refine/output/block_directory.h"
 #include "refine/output/representatives.h"
-#include "rows/lineage.h"
 #include "shard/chunk_scan.h"
 #include "shard/shard_io.h"
 
@@ -132,15 +131,16 @@ StateMap::StateMap(const RefineContext& context, Partition partition, BlockRecor
     context.checkpoint.quotient.output.shape = {directory.get_first_output_states().back(),
                                                 shard.shape.symbol_count, directory.get_start_state()};
   }
-  write_pieces(context, is_representative, birth_rounds, router);
+  number_representatives(shard, is_representative, birth_rounds);
+  for (std::size_t index = 0; index < shard.chunks.size(); ++index)
+    unwritten_pieces_[index].records = router.take_piece(index);
 }
 
-void StateMap::write_pieces(const RefineContext& context, const Bitmap& is_representative,
-                            std::span<const std::uint32_t> birth_rounds, RecordRouter& router) {
-  const bool has_records = !context.checkpoint.quotient.rules.empty();
+void StateMap::number_representatives(const Shard& shard, const Bitmap& is_representative,
+                                      std::span<const std::uint32_t> birth_rounds) {
   Buffer<Lineage> lineages;
-  for (std::size_t chunk_index = 0; const Chunk& chunk : context.shard.chunks) {
-    const StateId first_output_state = first_output_states[chunk_index];
+  for (const Chunk& chunk : shard.chunks) {
+    const StateId first_output_state = first_output_states[unwritten_pieces_.size()];
     lineages.clear();
     is_representative.for_each_set_bit(
         chunk.first_index, chunk.first_index + chunk.state_count, [&](std::size_t index) {
@@ -149,14 +149,23 @@ void StateMap::write_pieces(const RefineContext& context, const Bitmap& is_repre
           lineages.push_back({parent, birth_rounds[lineages.size()]});
         });
     birth_rounds = birth_rounds.subspan(lineages.size());
+    unwritten_pieces_.push_back({lineages});
+  }
+}
+
+void StateMap::start_writes(const RefineContext& context) {
+  if (!writers_) return;
+  const bool has_records = !context.checkpoint.quotient.rules.empty();
+  for (std::size_t index = 0; index < context.shard.chunks.size(); ++index) {
+    const Chunk& chunk = context.shard.chunks[index];
     writers_->state_map.add_piece(
         chunk.first_state, chunk.state_count,
         encode_records(std::span(output_states).subspan(chunk.first_index, chunk.state_count),
                        RecordCoding::kStable));
-    const Bytes records = router.take_piece(chunk_index++);
+    const auto [lineages, records] = std::exchange(unwritten_pieces_[index], {});
     if (lineages.empty()) continue;
-    writers_->lineage.add_piece(first_output_state, lineages.size(), encode_records(lineages));
-    if (has_records) writers_->records.add_piece(first_output_state, lineages.size(), records);
+    writers_->lineage.add_piece(first_output_states[index], lineages.size(), encode_records(lineages));
+    if (has_records) writers_->records.add_piece(first_output_states[index], lineages.size(), records);
   }
   writers_->state_map.flush_segment();
   writers_->lineage.flush_segment();

@@ -17,13 +17,16 @@ void require_output_coverage(const OutputLayout& layout, std::span<const PieceLo
 
 }  // namespace
 
-OutputPieces locate_output_pieces(const Context& context) {
-  const Quotient& quotient = context.task.quotient;
-  const OutputLayout& layout = context.layout;
+std::vector<const Dataset*> list_output_datasets(const Quotient& quotient) {
   std::vector<const Dataset*> datasets{&quotient.output.rows, &quotient.lineage};
   if (!quotient.rules.empty()) datasets.push_back(&quotient.records);
+  return datasets;
+}
+
+OutputPieces locate_output_pieces(const Context& context, const PieceLists& directories) {
+  const OutputLayout& layout = context.layout;
   // The last owner rejects a piece beyond the last state.
-  auto found = distribute_pieces(context.shard, datasets, [&](std::size_t /*dataset*/, StateNumber state) {
+  auto found = route_pieces(context.shard, directories, [&](std::size_t /*dataset*/, StateNumber state) {
     return layout.find_owner(std::min(state, layout.get_shape().state_count - 1)).owner;
   });
   for (const std::vector<PieceLocation>& pieces : found) require_output_coverage(layout, pieces);

@@ -16,7 +16,11 @@ struct OutputPieces {
   std::vector<PieceLocation> records;  ///< Empty if the certificate has no rules.
 };
 
-/// Collective. Checks that the pieces of each dataset cover this rank's output states exactly.
-OutputPieces locate_output_pieces(const Context& context);
+/// Returns the datasets that are indexed by output state.
+std::vector<const Dataset*> list_output_datasets(const Quotient& quotient);
+
+/// Collective. `directories` are the result of read_directories for list_output_datasets. Checks that the
+/// pieces of each dataset cover this rank's output states exactly.
+OutputPieces locate_output_pieces(const Context& context, const PieceLists& directories);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify
