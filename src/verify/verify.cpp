@@ -144,8 +144,7 @@ Totals sweep_rows(const Context& context, LocalInput input, std::optional<Distin
   const OutputPieces output_pieces = locate_output_pieces(context, std::exchange(input.output_directories, {}));
   CertificateReader reader(context, output_pieces);
   PrefetchedPieces first_rows(context.shard.store, output_pieces.rows, choose_batch_bytes(context) / 4);
-  const StripedLayout striped_layout(context.shard, context.layout);
-  LocalCertificate certificate = reader.read_lineage(striped_layout.get_striped_count());
+  LocalCertificate certificate = reader.read_lineage();
   // Counting the children takes the most memory, so it precedes the member counts.
   std::optional<Splits> splits(std::in_place, context, certificate.get_origins(), output_pieces);
   Buffer<StateId> member_counts;
@@ -158,6 +157,7 @@ Totals sweep_rows(const Context& context, LocalInput input, std::optional<Distin
   input.state_map = {};
   std::vector<PieceTask> tasks = make_tasks(context, std::move(input.pieces), reachability.get(),
                                             std::move(member_counts), output_pieces, certificate, *splits);
+  const StripedLayout striped_layout(context.shard, context.layout, splits->get_hot_groups());
   splits.reset();
   const std::size_t batch_bytes = choose_batch_bytes(context);
   // The other half is slack.

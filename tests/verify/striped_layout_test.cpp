@@ -12,6 +12,8 @@ namespace {
 
 constexpr Rank kRankCount = 8;
 constexpr Shape kShape{.state_count = 70'001, .symbol_count = 2};
+constexpr unsigned kGroupBits = 11;
+constexpr StateId kHotGroup = 7;
 
 std::uint32_t get_record_count(StateId state) { return state % 3; }
 
@@ -42,7 +44,7 @@ void expect_state(const LocalCertificate& certificate, StateId state, std::uint3
     EXPECT_EQ(record.value, state);
 }
 
-TEST(StripedLayoutTest, SpreadsTheFirstChunkEvenlyWithItsCertificate) {
+TEST(StripedLayoutTest, SpreadsHotAndFirstGroupsEvenlyWithTheirCertificate) {
   MemoryStore store(/*is_remote=*/true);
   const Placement placement(kShape, kRankCount);
   run_in_process(kRankCount, [&](Communicator& communicator) {
@@ -51,15 +53,20 @@ TEST(StripedLayoutTest, SpreadsTheFirstChunkEvenlyWithItsCertificate) {
     for (const Chunk& chunk : shard.chunks)
       std::iota(&state_map[chunk.first_index], &state_map[chunk.first_index] + chunk.state_count, chunk.first_state);
     const OutputLayout output_layout(shard, state_map);
-    const StripedLayout layout(shard, output_layout);
+    // A group has two chunks, and the last is incomplete.
+    StateGroups hot_groups{kGroupBits, std::vector<bool>((kShape.state_count >> kGroupBits) + 1)};
+    hot_groups.is_member[kHotGroup] = hot_groups.is_member.back() = true;
+    const StripedLayout layout(shard, output_layout, hot_groups);
     const LocalCertificate certificate = layout.append_stripes(make_certificate(output_layout));
 
     Buffer<StateId> states;
     for (StateId state = 0; state < kShape.state_count; ++state) {
       if (layout.find_owner(state).owner == shard.rank) states.push_back(state);
     }
-    const StateId chunk_size = 1U << shard.chunk_bits;
-    EXPECT_EQ(std::ranges::lower_bound(states, chunk_size) - states.begin(), chunk_size / kRankCount);
+    for (const StateId group : {StateId{0}, kHotGroup}) {
+      EXPECT_EQ(std::ranges::count(states, group, [](StateId state) { return state >> kGroupBits; }),
+                (1U << kGroupBits) / kRankCount);
+    }
     const Buffer<std::uint32_t> indexes = find_local_indexes(layout.get_ranges(), states);
     for (std::size_t index = 0; index < states.size(); ++index)
       expect_state(certificate, states[index], indexes[index]);

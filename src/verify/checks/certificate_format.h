@@ -78,10 +78,12 @@ class RecordCursor {
     return {reinterpret_cast<const Record*>(bytes), end - first};
   }
 
-  /// Has an effect only in the piece of the last read.
-  [[gnu::always_inline]] void prefetch_record(std::uint32_t index) const {
-    __builtin_prefetch(piece_->records.data() +
-                       std::min<std::size_t>(index - piece_offset_, piece_->records.size()));
+  /// Has the requirements of read_records, and ends the validity of its last result.
+  [[gnu::always_inline]] void prefetch_records(std::uint32_t first, std::uint32_t end) {
+    if (first - piece_offset_ >= piece_size_) select_piece(first);
+    if (piece_->spilled) return;
+    prefetch_to_l2(&piece_->records[first - piece_offset_]);
+    prefetch_to_l2(&piece_->records[end - 1 - piece_offset_].value);
   }
 
  private:
@@ -100,8 +102,8 @@ class CertificateReader {
  public:
   CertificateReader(const Context& context, const OutputPieces& pieces);
 
-  /// Returns a certificate without records, with room for `spare_count` more states.
-  LocalCertificate read_lineage(std::size_t spare_count);
+  /// Returns a certificate without records.
+  LocalCertificate read_lineage(std::size_t spare_count = 0);
 
   /// Follows read_lineage, and completes its result. Records beyond `max_memory_bytes` go to a scratch file.
   void read_records(LocalCertificate& certificate, std::size_t max_memory_bytes);

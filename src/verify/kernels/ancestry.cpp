@@ -46,11 +46,13 @@ Buffer<Record> copy_records(const LocalCertificate& certificate, std::span<const
   Buffer<Record> records(max_count);
   Record* end = records.data();
   RecordCursor cursor(certificate);
-  for (std::size_t index = 0; index < selections.size(); ++index) {
+  // Among hundreds of ranks, a request has only a few states in each piece.
+  RecordCursor prefetch_cursor(certificate);
+  for (std::size_t index = 0, prefetched_count = 0; index < selections.size(); ++index) {
+    for (; prefetched_count < std::min(index + 2 * kPrefetchDistance, selections.size()); ++prefetched_count)
+      prefetch_cursor.prefetch_records(selections[prefetched_count].first_record, selections[prefetched_count].end_record);
     const auto [first_record, end_record, first_rule, end_rule, request] = selections[index];
     const std::span<const Record> all_records = cursor.read_records(first_record, end_record);
-    cursor.prefetch_record(
-        selections[std::min(index + kPrefetchDistance, selections.size() - 1)].first_record);
     const Record* const begin = end;
     for (const Record& record : all_records) {
       *end = record;
@@ -98,8 +100,12 @@ CheckedLookup::Message Ancestry::answer_request(std::span<const std::uint32_t> i
   Buffer<RecordSelection> selections(indexes.size());
   PackedId* parent = parents.data();
   RecordSelection* selection = selections.data();
+  std::size_t prefetched_count = 0;
   for (std::uint32_t request = 0; request < indexes.size(); ++request) {
-    prefetch_to_l2(&origins[indexes[std::min(request + 3 * kPrefetchDistance, indexes.size() - 1)]]);
+    for (; prefetched_count < std::min(request + 3 * kPrefetchDistance, indexes.size()); ++prefetched_count) {
+      prefetch_to_l2(&origins[indexes[prefetched_count]]);
+      prefetch_to_l2(&origins[indexes[prefetched_count] + 1].first_record);
+    }
     const LocalCertificate::Origin* origin = &origins[indexes[request]];
     const RoundRange range =
         RoundRange::decode_range(get_low_bits(range_codes[request]), range_length_count_);

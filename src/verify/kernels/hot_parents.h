@@ -6,14 +6,22 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-/// Divides the output states into *groups* of consecutive ones. The states of a group are *hot* if they
-/// together have many splits.
+/// Some *groups* of output states. A group is an aligned range of 2^`bits` states.
+struct StateGroups {
+  bool has_state(StateNumber state) const { return is_member[state >> bits]; }
+  StateNumber get_group_end(StateNumber state) const { return ((state >> bits) + 1) << bits; }
+
+  unsigned bits = 0;
+  std::vector<bool> is_member;  ///< By group.
+};
+
+/// The states of a group are *hot* if they together have many splits. At most an eighth of all states are.
 class HotParents {
  public:
   explicit HotParents(const Context& context);
 
   /// Precedes find_hot_groups. A split may be counted several times.
-  void count_split(StateId parent) { ++split_counts_[parent >> group_bits_]; }
+  void count_split(StateId parent) { ++split_counts_[parent >> groups_.bits]; }
 
   /// Collective.
   void find_hot_groups();
@@ -21,7 +29,8 @@ class HotParents {
   /// Equal on all ranks.
   bool has_hot_group() const { return !hot_groups_.empty(); }
 
-  bool is_hot(StateId parent) const { return is_hot_[parent >> group_bits_]; }
+  bool is_hot(StateId parent) const { return groups_.has_state(parent); }
+  const StateGroups& get_hot_groups() const { return groups_; }
 
   bool has_hot_state(const Chunk& range) const;
 
@@ -36,9 +45,8 @@ class HotParents {
   };
 
   const Shard& shard_;
-  unsigned group_bits_;
+  StateGroups groups_;
   Buffer<StateCount> split_counts_;   ///< By group.
-  std::vector<bool> is_hot_;          ///< By group.
   Buffer<GroupCount> hot_groups_;     ///< Ascending.
   Buffer<std::uint64_t> offsets_{0};  ///< The prefix sums of their counts.
 };

@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "verify/kernels/hot_parents.h"
-
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
@@ -182,6 +180,7 @@ Splits::Splits(const Context& context, std::span<const LocalCertificate::Origin>
     for (const SplitCount& split : first_counts) hot_parents.count_split(split.parent);
   }
   hot_parents.find_hot_groups();
+  hot_groups_ = hot_parents.get_hot_groups();
   Buffer<ParentPiece> hot_pieces;
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     if (slice + 1 == slice_count) hot_pieces = list_hot_pieces(context, hot_parents, pieces);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "verify/checks/certificate_format.h"
+#include "verify/kernels/hot_parents.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
@@ -40,10 +41,13 @@ class Splits {
   /// Each is of bounded size.
   std::span<const DetachedPart> get_detached_parts() const { return detached_parts_; }
 
+  const StateGroups& get_hot_groups() const { return hot_groups_; }
+
  private:
   /// `pieces` ascend, and include those of all detached splits.
   void list_detached_parts(const Context& context, std::span<const ParentPiece> pieces);
 
+  StateGroups hot_groups_;
   Buffer<SplitCount> splits_;
   Buffer<SplitCount> detached_splits_;
   std::vector<DetachedPart> detached_parts_;

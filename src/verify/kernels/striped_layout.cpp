@@ -3,10 +3,11 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
 
-/// A chunk has 2^9 stripes, so even the states of one chunk reach hundreds of ranks.
-constexpr unsigned kStripesPerChunkBits = 9;
-/// Each rank gets this fraction of a chunk, and at most this fraction of the output is striped.
-constexpr unsigned kStripedFractionBits = 3;
+/// A group has 2^9 stripes, so even the states of one group reach hundreds of ranks.
+constexpr unsigned kStripesPerGroupBits = 9;
+/// The first states are frequent targets, also if they are not parents. One group of them is striped for this
+/// many ranks, but no more than one in as many groups.
+constexpr std::size_t kRanksPerFirstGroup = 16;
 
 /// Its records follow it.
 struct StripedState {
@@ -24,31 +25,53 @@ void append_words(Buffer<std::uint32_t>& words, ByteSpan bytes) {
 
 }  // namespace
 
-StripedLayout::StripedLayout(const Shard& shard, const OutputLayout& layout)
-    : shard_(shard), layout_(layout),
-      stripe_bits_(std::max(shard.chunk_bits, kStripesPerChunkBits) - kStripesPerChunkBits) {
-  const StateNumber max_count =
-      std::min(StateNumber{shard.rank_count} << shard.chunk_bits, layout.get_shape().state_count);
-  end_state_ = shares_arrays(shard) ? 0 : max_count >> (kStripedFractionBits + stripe_bits_) << stripe_bits_;
-  for (StateNumber stripe = shard.rank; stripe << stripe_bits_ < end_state_; stripe += shard.rank_count) {
-    ranges_.push_back({to_id(stripe << stripe_bits_), 1U << stripe_bits_,
-                       LocalIndex(layout.get_local_count() + striped_count_)});
-    striped_count_ += ranges_.back().state_count;
+StripedLayout::StripedLayout(const Shard& shard, const OutputLayout& layout, StateGroups hot_groups)
+    : shard_(shard),
+      layout_(layout),
+      groups_(std::move(hot_groups)),
+      stripe_bits_(std::max(groups_.bits, kStripesPerGroupBits) - kStripesPerGroupBits) {
+  std::vector<bool>& is_striped = groups_.is_member;
+  std::fill_n(is_striped.begin(),
+              std::min(shard.rank_count + kRanksPerFirstGroup - 1, is_striped.size()) / kRanksPerFirstGroup, true);
+  if (shares_arrays(shard)) is_striped.assign(is_striped.size(), false);
+
+  const StateNumber state_count = layout.get_shape().state_count;
+  std::size_t index = layout.get_local_count();
+  for (StateNumber state = 0; state < state_count;) {
+    if (!groups_.has_state(state)) {
+      state = groups_.get_group_end(state);
+      continue;
+    }
+    const auto [owner, end_state] = find_owner(state);
+    if (owner == shard.rank) {
+      stripes_.push_back({to_id(state), narrow_cast(std::min(end_state, state_count) - state), LocalIndex(index)});
+      index += stripes_.back().state_count;
+    }
+    state = end_state;
   }
-  for (const Chunk& range : layout.get_ranges()) {
-    if (range.first_state + range.state_count <= end_state_) continue;
-    const LocalCount skipped_count =
-        narrow_cast(std::max<StateNumber>(end_state_, range.first_state) - range.first_state);
-    ranges_.push_back({range.first_state + skipped_count, range.state_count - skipped_count,
-                       range.first_index.add_offset(skipped_count)});
-  }
+  std::ranges::merge(stripes_, select_local_ranges(/*is_striped=*/false), std::back_inserter(ranges_), {},
+                     &Chunk::first_state, &Chunk::first_state);
 }
 
-Outbox<std::uint32_t> StripedLayout::copy_own_states(const LocalCertificate& certificate) const {
+std::vector<Chunk> StripedLayout::select_local_ranges(bool is_striped) const {
+  std::vector<Chunk> parts;
+  for (Chunk range : layout_.get_ranges()) {
+    while (range.state_count != 0) {
+      const LocalCount count = narrow_cast(
+          std::min<StateNumber>(range.state_count, groups_.get_group_end(range.first_state) - range.first_state));
+      if (groups_.has_state(range.first_state) == is_striped)
+        parts.push_back({range.first_state, count, range.first_index});
+      range = {range.first_state + count, range.state_count - count, range.first_index.add_offset(count)};
+    }
+  }
+  return parts;
+}
+
+Outbox<std::uint32_t> StripedLayout::copy_local_states(const LocalCertificate& certificate) const {
   Outbox<std::uint32_t> outbox(shard_.rank_count);
   RecordCursor cursor(certificate);
-  for (const Chunk& range : layout_.get_ranges()) {
-    for (RowOffset row = 0; row < range.state_count && range.first_state + row < end_state_; ++row) {
+  for (const Chunk& range : select_local_ranges(/*is_striped=*/true)) {
+    for (RowOffset row = 0; row < range.state_count; ++row) {
       const LocalCertificate::Origin* origin = &certificate.origins[range.first_index + row];
       const StripedState copy{range.first_state + row, origin->parent, origin->birth,
                               origin[1].first_record - origin->first_record};
@@ -62,14 +85,16 @@ Outbox<std::uint32_t> StripedLayout::copy_own_states(const LocalCertificate& cer
 }
 
 LocalCertificate StripedLayout::append_stripes(LocalCertificate certificate) const {
-  if (end_state_ == 0) return certificate;
-  Outbox<std::uint32_t> messages = copy_own_states(certificate);
+  if (std::ranges::count(groups_.is_member, true) == 0) return certificate;
+  Outbox<std::uint32_t> messages = copy_local_states(certificate);
   messages = exchange_records(shard_.communicator, messages).messages;
   std::vector<ByteReader> readers;
   for (const Buffer<std::uint32_t>& message : messages) readers.emplace_back(std::as_bytes(std::span(message)));
 
   Buffer<Record>& records = certificate.record_pieces.emplace_back().records;
-  for (const Chunk& stripe : std::span(ranges_).first(striped_count_ >> stripe_bits_)) {
+  if (!stripes_.empty())
+    certificate.origins.reserve(std::size_t{stripes_.back().first_index} + stripes_.back().state_count + 1);
+  for (const Chunk& stripe : stripes_) {
     for (StateId state = stripe.first_state; state < stripe.first_state + stripe.state_count; ++state) {
       ByteReader& reader = readers[layout_.find_owner(state).owner];
       const auto copy = reader.read_value<StripedState>();
