@@ -14,6 +14,7 @@ struct ScheduleRun {
   ScheduleRun(std::uint32_t round_count, std::uint64_t hash_block_count, auto add_votes,
               std::uint64_t raised_count = 10, std::uint64_t renumbered_size = 10) {
     Checkpoint checkpoint;
+    bool has_radii = false;
     for (std::uint32_t round = 0; round < round_count; ++round) {
       RuleSchedule schedule(checkpoint, /*state_count=*/1000);
       const std::optional<RoundRule> rule = schedule.choose_rule();
@@ -24,9 +25,11 @@ struct ScheduleRun {
       if (schedule.needs_votes()) add_votes(round, schedule.get_ranking(), votes);
       const std::uint64_t new_block_count = is_hash ? hash_block_count : 10;
       const bool is_closure = rule && !is_hash;
+      EXPECT_TRUE(has_radii || !is_closure) << "round " << round;
       const RoundOutcome outcome{new_block_count, raised_count, is_closure ? raised_count : 0,
                                  renumbered_size};
       predictions += schedule.expects_closure(outcome) ? 'C' : '?';
+      has_radii = outcome.renumbered_size < schedule.get_closure_limit(outcome.raised_count);
       schedule.finish_round(outcome, votes);
       checkpoint.block_counts.push_back(checkpoint.progress.block_count += new_block_count);
       ++checkpoint.progress.round;

@@ -30,10 +30,14 @@ std::uint32_t count_earlier_pauses(const SweepSchedule& schedule) {
 
 }  // namespace
 
+std::uint32_t RuleSchedule::get_next_hash_round() const {
+  return std::max(schedule_.next_path_hash_round, kFirstHashRound);
+}
+
 std::vector<PathLane> RuleSchedule::choose_lanes() const {
   if (is_paused())
     return history_.find_word_lanes(double_repeatedly(kFirstMatchCount, count_earlier_pauses(schedule_)));
-  if (get_round() < std::max(schedule_.next_path_hash_round, kFirstHashRound)) return {};
+  if (get_round() < get_next_hash_round()) return {};
   return history_.make_symbol_lanes(get_round() < kFirstRankedRound ? 1 : kMaxLaneCount);
 }
 
@@ -52,15 +56,16 @@ bool RuleSchedule::allows_values() const {
 // The new blocks of a wide closure or path hash cover most chains. As sources, they would raise the same
 // states again, and hide the few blocks that have split for another reason. A round without a rule is never
 // wide, so at most every second round loses its closure.
-bool RuleSchedule::is_wide(const RoundOutcome& outcome) const {
-  return std::max(outcome.raised_count, outcome.renumbered_size) > state_count_ / kStatesPerWideValue &&
-         choose_rule().has_value();
+std::uint64_t RuleSchedule::get_closure_limit(std::uint64_t raised_count) const {
+  const std::uint64_t wide_count = state_count_ / kStatesPerWideValue + 1;
+  const bool precedes_hash = !is_paused() && get_round() + 1 == get_next_hash_round();
+  if (precedes_hash || raised_count >= wide_count) return 0;
+  return choose_rule() ? wide_count : UINT64_MAX;
 }
 
 bool RuleSchedule::expects_closure(const RoundOutcome& outcome) const {
-  if (!allows_values() || is_wide(outcome)) return false;
-  return !choose_lanes().empty() ||
-         (!is_paused() && get_round() + 1 < std::max(schedule_.next_path_hash_round, kFirstHashRound));
+  if (!allows_values() || excludes_closure(outcome)) return false;
+  return !choose_lanes().empty() || (!is_paused() && get_round() + 1 < get_next_hash_round());
 }
 
 bool RuleSchedule::is_narrow(std::uint64_t new_block_count) const {
@@ -88,12 +93,11 @@ bool RuleSchedule::needs_parent_sources() const {
 bool RuleSchedule::needs_votes() const {
   if (!choose_lanes().empty()) return false;
   const std::uint32_t voting_round_count = get_round() < kFirstRankedRound ? 1 : 2;
-  return is_paused() ||
-         get_round() + voting_round_count >= std::max(schedule_.next_path_hash_round, kFirstHashRound);
+  return is_paused() || get_round() + voting_round_count >= get_next_hash_round();
 }
 
 void RuleSchedule::finish_round(const RoundOutcome& outcome, const SymbolVotes& votes) {
-  if (is_wide(outcome)) schedule_.plain_round = get_round() + 1;
+  if (excludes_closure(outcome)) schedule_.plain_round = get_round() + 1;
   schedule_.change_count += outcome.change_count;
   schedule_.value_count += outcome.raised_count;
   if (!choose_lanes().empty()) {

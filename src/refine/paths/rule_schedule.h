@@ -25,6 +25,10 @@ class RuleSchedule {
   /// Returns nothing for a plain round.
   std::optional<RoundRule> choose_rule() const;
 
+  /// The next round has no closure if RoundOutcome::renumbered_size of this one reaches the result. The split
+  /// then needs no radii.
+  std::uint64_t get_closure_limit(std::uint64_t raised_count) const;
+
   /// Predicts whether the next round has a closure, before the votes and RoundOutcome::change_count of this
   /// one are known.
   bool expects_closure(const RoundOutcome& outcome) const;
@@ -43,7 +47,10 @@ class RuleSchedule {
   std::uint32_t get_round() const { return checkpoint_.progress.round; }
   bool is_paused() const { return get_round() < schedule_.closure_pause_end; }
   bool allows_values() const;
-  bool is_wide(const RoundOutcome& outcome) const;
+  bool excludes_closure(const RoundOutcome& outcome) const {
+    return outcome.renumbered_size >= get_closure_limit(outcome.raised_count);
+  }
+  std::uint32_t get_next_hash_round() const;
   bool is_narrow(std::uint64_t new_block_count) const;
   std::uint64_t count_new_blocks(std::uint32_t round) const;
   /// The last earlier round with a path hash, or 0.

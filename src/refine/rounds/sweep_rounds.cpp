@@ -59,6 +59,7 @@ class SweepRounds {
     partition_.store_parent_blocks();
     KeyPages keys(shard_, context_.options, partition_.get_block_table().get_layout(), hash_, store_);
     std::uint64_t raised_count = 0;
+    keys.set_radius_limit(has_rules_ ? schedule_.get_closure_limit(raised_count) : 0);
     if (rounds_.get_round() == 0) {
       collect_label_keys(keys);
     } else if (!rule) {
@@ -71,6 +72,7 @@ class SweepRounds {
       raised_count = closure_->run_step(rounds_.recorder);
       closure_.reset();
       states_.source_radii = {};
+      keys.set_radius_limit(schedule_.get_closure_limit(raised_count));
       keys.set_values(states_.values);
       sweep_rows<ClosureValue>(states_.values, keys);
     }

@@ -216,6 +216,7 @@ KeyPages::PageSlice KeyPages::encode_slice(const Page& page, std::uint32_t slice
         const BlockSlots slots = layout_.get_slots(receiver);
         for (SweepKey& key : section_) key.block = slots.get_block_slot(BlockId(key.block));
       }
+      for (SweepKey& key : std::span(section_).first(radius_limit_ == 0 ? count : 0)) key.radius = 0;
       codec_.append_keys(sections, receiver, section_, values_);
     });
     result.byte_offsets.push_back(narrow_cast(sections.size()));

@@ -47,6 +47,11 @@ class KeyPages {
   /// In a round with a closure, `values` has the value in the fingerprint of each state, until finish_keys.
   void set_values(std::span<const ClosureValue> values) { values_ = values; }
 
+  /// Precedes add_states. If the weighted size of the new blocks reaches `limit`, their radii are arbitrary,
+  /// because the messages omit them. Equal on all ranks.
+  void set_radius_limit(std::uint64_t limit) { radius_limit_ = limit; }
+  std::uint64_t get_radius_limit() const { return radius_limit_; }
+
   const SweepHash& get_hash() const { return hash_; }
 
   /// Adds a key for each of at most KeyTable::kMaxBatchSize states. Their `indexes` ascend over all calls,
@@ -115,6 +120,7 @@ class KeyPages {
   SpillStore& store_;
   SectionCodec codec_{shard_, hash_};
   std::span<const ClosureValue> values_;
+  std::uint64_t radius_limit_ = UINT64_MAX;
   std::uint32_t slice_count_;
   std::size_t max_page_key_count_;
   std::size_t max_page_state_count_;

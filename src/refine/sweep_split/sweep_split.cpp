@@ -246,7 +246,8 @@ class SweepSplit {
   NumberedSubblock assign_block(const SweepSubblock& subblock, StateId block, ChildIndex child_index) const {
     if (child_index == 0) return {assign_old_block(subblock.weighted_size), subblock.source};
     const SizeClass size_class = classify_new_block(subblock.weighted_size, options_.heavy_block_size);
-    return {{block, child_index, subblock.radius, static_cast<std::uint8_t>(size_class), 0}, subblock.source};
+    const Radius radius = totals_.renumbered_size < keys_.get_radius_limit() ? subblock.radius : 0;
+    return {{block, child_index, radius, static_cast<std::uint8_t>(size_class), 0}, subblock.source};
   }
 
   /// Returns the assignments that AnnouncedBlocks completes.
