@@ -16,4 +16,4 @@ The witnesses were also never deleted. A starting node now deletes those that ar
 
 **Cost.** The upgrade of containers counts as a reboot, like each of their later restarts.
 
-**Tests.** `test_snapshot_counts_in_no_majority_without_direct_evidence`, `test_witness_of_a_deleted_node_is_deleted_after_a_day`.
+**Tests.** `test_snapshot_counts_in_no_majority_without_direct_evidence`, `test_witness_of_a_deleted_node_is_deleted_after_a_day`. The remaining case of the first is expected to fail.

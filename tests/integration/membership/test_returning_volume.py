@@ -1,6 +1,5 @@
 """A volume with both the data and the runtime directory returns in an earlier state, without a reboot."""
 
-import json
 import os
 import shutil
 import signal
@@ -10,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from support.job_steps import assert_downloads, complete_job
+from support.known_issues import expect_failure, require_promise
 from support.local_cluster import wait_until
 from support.machine_cluster import MachineCluster, edit_state_file
 
@@ -33,8 +33,9 @@ def move_volume(source, destination):
 
 def find_witness(machine):
     [formation_record] = machine.glob("formed-*.json")
-    paths = Path("/dev/shm").glob(f"dfamin-{formation_record.stem.removeprefix('formed-')}-*.json")
-    return next(path for path in paths if Path(json.loads(path.read_text())["config_file"]).parent == machine)
+    cluster_name, node_id = formation_record.stem.removeprefix("formed-"), machine.name.split("-")[1]
+    [path] = Path("/dev/shm").glob(f"dfamin-{cluster_name}-{node_id}-*.json")
+    return path
 
 
 def downgrade_marker(machine):
@@ -77,7 +78,8 @@ def test_outdated_volume_counts_in_no_majority(tmp_path, small_input, fault):
 
 @pytest.mark.parametrize("fault", [
     "second_start", "marker_of_0_5_0",
-    pytest.param("marker_of_0_5_0_in_new_container", marks=needs_container)])
+    pytest.param("marker_of_0_5_0_in_new_container", marks=needs_container),
+    pytest.param("marker_of_0_5_0_without_witness", marks=expect_failure())])
 def test_snapshot_counts_in_no_majority_without_direct_evidence(tmp_path, small_input, fault):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
@@ -90,8 +92,9 @@ def test_snapshot_counts_in_no_majority_without_direct_evidence(tmp_path, small_
         cluster.stop_processes([0, 1])
         for path in STORE_FILES:
             shutil.copyfile(saved / path, machine / path)
-        if fault == "second_start":
+        if fault in ("second_start", "marker_of_0_5_0_without_witness"):
             find_witness(machine).unlink()
+        if fault == "second_start":
             cluster.start_processes([1])
             wait_until(lambda: cluster.get_job_code("job", 1))
             cluster.stop_processes([1])
@@ -103,7 +106,8 @@ def test_snapshot_counts_in_no_majority_without_direct_evidence(tmp_path, small_
         cluster.start_processes([1], NEW_CONTAINER_PREFIX if is_in_container else ())
         cluster.start_processes([2])
         wait_until(lambda: cluster.get_job_code("job", 1) and cluster.get_job_code("job", 2))
-        assert "--accept-data-loss" in cluster.run_operator("recover", exit_code=1).stderr
+        require_promise("--accept-data-loss" in cluster.run_operator("recover", exit_code=None).stderr,
+                        "the snapshot counts in a majority")
         assert cluster.get_job_code("job", 1) == 503
         cluster.start_all()
         assert_downloads(cluster, "job", digest)
