@@ -9,6 +9,7 @@
 #include <set>
 
 #include "refine/paths/symbol_votes.h"
+#include "tests/engine/faulty_communicator.h"
 #include "tests/paths/naive_hashes.h"
 #include "tests/support/swept_ranks.h"
 
@@ -114,6 +115,21 @@ TEST(PathHashTest, SolvesTheEquationsOfSymbolsAndWordsOnAnyRanks) {
         EXPECT_TRUE(run_hash(input, lanes, rank_count, limits) == expected) << rank_count << " ranks";
     }
   }
+}
+
+// Two exchanges find the nodes. Symbol 0 has cycles of 3,000 states.
+TEST(PathHashTest, TakesOneExchangeForGatheredNodesOrForEachDoubling) {
+  run_on_swept_ranks(make_input(), 5, [&](const Shard& shard, const SweepGraph& graph) {
+    const auto count_exchanges = [&](const PathLimits& limits) {
+      FaultyCommunicator communicator(shard.communicator, {});
+      const Shard counted_shard(communicator, shard.store, shard.placement);
+      SweepStates states = make_states(shard, graph);
+      PathHash(counted_shard, graph, states, {{0, 0}}).compute_terms(limits, [](auto...) {});
+      return communicator.get_operation_count();
+    };
+    EXPECT_EQ(count_exchanges(kTestedLimits[1]), 2 + 1);
+    EXPECT_LE(count_exchanges(kTestedLimits[0]), 2 + 14);
+  });
 }
 
 TEST(PathHashTest, KeepsOneLaneIfThereAreMoreNodesThanStates) {

@@ -19,7 +19,7 @@ void follow_local_paths(const NodeLayout& layout, Buffer<Link>& links) {
     while (!is_visited.test_bit(index)) {
       is_visited.set_bit(index);
       const StateLocation next =
-          links[index].is_final() ? StateLocation{kNoRank} : layout.locate_node(links[index].next);
+          links[index].is_final() ? StateLocation{kNoRank} : layout.locate_own_node(links[index].next);
       if (next.rank != rank) {
         is_finished.set_bit(index);
         break;

@@ -39,6 +39,15 @@ class NodeLayout {
     return {rank, LocalIndex(node - first_nodes_[rank])};
   }
 
+  /// Like locate_node for a node of this rank. The result for another node has another rank, which may be
+  /// kNoRank.
+  StateLocation locate_own_node(StateId node) const {
+    if (first_nodes_.empty()) return shard_.placement.locate_state(node);
+    const StateId first = first_nodes_[shard_.rank];
+    if (node - first >= first_nodes_[shard_.rank + 1] - first) return {kNoRank};
+    return {shard_.rank, LocalIndex(node - first)};
+  }
+
   /// Of all ranks.
   StateCount get_node_count() const {
     return first_nodes_.empty() ? shard_.shape.state_count : first_nodes_.back();

@@ -17,33 +17,51 @@ void find_minimums(const RefineContext& context, const Partition& partition, Blo
   const BlockLayout layout(shard.shape.state_count, shard.placement.get_shares());
   const BlockId first_block(context.checkpoint.get_first_block(context.checkpoint.progress.round - 1));
   Buffer<LocalIndex> indexes;
-  const auto for_each_batch = [&](auto visit_plan) {
-    for (const std::span<const Chunk> chunks :
-         plan_balanced_batches(shard, context.options.batch_record_count >> shard.chunk_bits)) {
-      Buffer<StateId> groups;
-      indexes.clear();
-      for (const Chunk& chunk : chunks) {
-        for (LocalIndex index = chunk.first_index; index < chunk.first_index + chunk.state_count; ++index) {
-          if (partition[index].block == kNoBlock || partition[index].block < first_block) continue;
-          indexes.push_back(index);
-          groups.push_back(partition[index].*group);
-        }
+  const auto plan_batch = [&](std::span<const Chunk> chunks) {
+    Buffer<StateId> groups;
+    indexes.clear();
+    for (const Chunk& chunk : chunks) {
+      for (LocalIndex index = chunk.first_index; index < chunk.first_index + chunk.state_count; ++index) {
+        if (partition[index].block == kNoBlock || partition[index].block < first_block) continue;
+        indexes.push_back(index);
+        groups.push_back(partition[index].*group);
       }
-      visit_plan(LookupPlan(shard.rank_count, groups,
-                            [&](StateId block) { return layout.locate_block(BlockId(block)); }));
     }
+    return LookupPlan(shard.rank_count, groups,
+                      [&](StateId block) { return layout.locate_block(BlockId(block)); });
   };
   Buffer<StateId> minimums(layout.get_slot_count(shard.rank), kNoState);
   Buffer<StateId> values;
-  for_each_batch([&](const LookupPlan& plan) {
+  const auto send_values = [&](const LookupPlan& plan) {
     values.resize(indexes.size());
     std::ranges::transform(indexes, values.begin(), get_value);
-    plan.lower_values(shard.communicator, values, minimums);
-  });
-  for_each_batch([&](const LookupPlan& plan) {
-    ArrayLookup<StateId>(shard.communicator, minimums).read_values(plan, values, CallMode::kCollective);
+    return plan.lower_values(shard.communicator, values, minimums);
+  };
+  const auto visit_values = [&] {
     for (std::size_t item = 0; item < indexes.size(); ++item) visit(indexes[item], values[item]);
-  });
+  };
+  const std::vector<std::span<const Chunk>> batches =
+      plan_balanced_batches(shard, context.options.batch_record_count >> shard.chunk_bits);
+  const std::span later_batches = std::span(batches).subspan(1);
+  for (const std::span<const Chunk> chunks : later_batches) send_values(plan_batch(chunks));
+  {
+    // The values of the first batch travel last, so they are its requests too.
+    const LookupPlan plan = plan_batch(batches[0]);
+    Outbox<StateId> replies;
+    for (const Buffer<LookupPlan::Bound>& bounds : send_values(plan)) {
+      Buffer<StateId>& reply = replies.emplace_back(bounds.size());
+      std::ranges::transform(bounds, reply.begin(),
+                             [&](LookupPlan::Bound bound) { return minimums[bound.index]; });
+    }
+    gather_values<StateId>(plan.merge_replies(exchange_records(shard.communicator, replies).messages),
+                           plan.get_request_indexes(), std::identity{}, values);
+    visit_values();
+  }
+  for (const std::span<const Chunk> chunks : later_batches) {
+    ArrayLookup<StateId>(shard.communicator, minimums)
+        .read_values(plan_batch(chunks), values, CallMode::kCollective);
+    visit_values();
+  }
 }
 
 }  // namespace
