@@ -118,6 +118,13 @@ TEST(RowHashesTest, EqualTheSumsOverAllSymbolsOfEachRow) {
         std::ranges::transform(dense.get_row(row), targets.begin(), map_state);
         ASSERT_EQ(hashes[row], hasher.hash_label(dense.labels[row]) + hash_targets(hasher, targets));
       }
+      ASSERT_EQ(hash_and_checksum_rows(RowWalk(rows), list_states(7, hashes.size()), rows.patch_targets,
+                                       hasher, hashes),
+                checksum_rows(7, dense));
+      for (std::size_t row = 0; row < hashes.size(); ++row) {
+        const std::vector<StateId> targets(dense.get_row(row).begin(), dense.get_row(row).end());
+        ASSERT_EQ(hashes[row], hasher.hash_label(dense.labels[row]) + hash_targets(hasher, targets));
+      }
     }
   });
 }
@@ -194,6 +201,21 @@ TEST(MultisetHasherTest, ACountEqualsAsManyCopiesInAnyOrder) {
   const MultisetHash hash = builder.take_hash();
   EXPECT_EQ(hash, hasher.hash_elements(counted));
   EXPECT_EQ(hash.size, copies.size());
+}
+
+TEST(MultisetHasherTest, RowsAndPairsAreElementsOfRoundZero) {
+  const MultisetHasher hasher(ByteReader(draw_multiset_key(1)), 1);
+  const std::array<StateId, 2> states{kNoState - 1, 5};
+  const std::array<StateId, 2> values{7, kNoState};
+  const std::array contents{LinearHash{{UINT64_MAX, 1, 2}}, LinearHash{{3, UINT64_MAX, UINT64_MAX}}};
+  MultisetHash hash;
+  hasher.add_rows(states, contents, hash);
+  hasher.add_pairs(states, values, hash);
+  const std::vector<MultisetElement> elements{{states[0], 0, contents[0]},
+                                              {states[1], 0, contents[1]},
+                                              {states[0], 0, {{values[0]}}},
+                                              {states[1], 0, {{values[1]}}}};
+  EXPECT_EQ(hash, hasher.hash_elements(elements));
 }
 
 TEST(BlockHasherTest, HashesTheBlocksOfBothRoundsInAnyOrder) {

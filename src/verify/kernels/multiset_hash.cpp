@@ -57,28 +57,34 @@ MultisetHasher::MultisetHasher(Communicator& communicator, std::uint32_t symbol_
                          communicator.get_rank() == 0 ? draw_multiset_key(symbol_count) : MultisetKey())),
                      symbol_count) {}
 
+[[gnu::always_inline]] inline MultisetHash MultisetHasher::hash_single_copy(
+    const MultisetElement& element) const {
+  // The words have all bits of the element, and are less than the modulus.
+  constexpr unsigned kWordBits = 58;
+  const auto [first, second, third] = element.content.sums;
+  std::array<std::uint64_t, kWordCount> words{element.round, element.state, first, second, third};
+#pragma GCC unroll 4
+  for (std::size_t index = 1; index < kWordCount; ++index) {
+    words[0] = words[0] << (64 - kWordBits) | words[index] >> kWordBits;
+    words[index] %= std::uint64_t{1} << kWordBits;
+  }
+  MultisetHash hash{.size = 1};
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < MultisetHash::kPointCount; ++index) {
+    Uint128 factor = points_[index].constant;
+#pragma GCC unroll 5
+    for (std::size_t word = 0; word < kWordCount; ++word)
+      factor += Uint128{points_[index].coefficients[word]} * words[word];
+    hash.products[index] = reduce_value(factor);
+  }
+  return hash;
+}
+
 [[gnu::flatten]] MultisetHash MultisetHasher::hash_elements(std::span<const MultisetElement> elements) const {
   // Counts are unpredictable, and mostly small. Those share one exponentiation.
   std::array<MultisetHash, 8> by_count;
   for (const MultisetElement& element : elements) {
-    // The words have all bits of the element, and are less than the modulus.
-    constexpr unsigned kWordBits = 58;
-    const auto [first, second, third] = element.content.sums;
-    std::array<std::uint64_t, kWordCount> words{element.round, element.state, first, second, third};
-#pragma GCC unroll 4
-    for (std::size_t index = 1; index < kWordCount; ++index) {
-      words[0] = words[0] << (64 - kWordBits) | words[index] >> kWordBits;
-      words[index] %= std::uint64_t{1} << kWordBits;
-    }
-    MultisetHash hash{.size = 1};
-#pragma GCC unroll 4
-    for (std::size_t index = 0; index < MultisetHash::kPointCount; ++index) {
-      Uint128 factor = points_[index].constant;
-#pragma GCC unroll 5
-      for (std::size_t word = 0; word < kWordCount; ++word)
-        factor += Uint128{points_[index].coefficients[word]} * words[word];
-      hash.products[index] = reduce_value(factor);
-    }
+    const MultisetHash hash = hash_single_copy(element);
     if (element.count < by_count.size()) [[likely]] {
       by_count[element.count] += hash;
     } else {
@@ -91,20 +97,23 @@ MultisetHasher::MultisetHasher(Communicator& communicator, std::uint32_t symbol_
   return hash;
 }
 
-void MultisetHasher::add_rows(std::span<const StateId> states, std::span<const LinearHash> contents,
-                              MultisetHash& hash) const {
-  MultisetBuilder builder(*this);
+// In these two, the product stays in registers, and the words that are always 0 need no multiplication.
+
+[[gnu::flatten]] void MultisetHasher::add_rows(std::span<const StateId> states,
+                                               std::span<const LinearHash> contents,
+                                               MultisetHash& hash) const {
+  MultisetHash product;
   for (std::size_t index = 0; index < states.size(); ++index)
-    builder.add_element({states[index], 0, contents[index]});
-  hash += builder.take_hash();
+    product += hash_single_copy({states[index], 0, contents[index]});
+  hash += product;
 }
 
-void MultisetHasher::add_pairs(std::span<const StateId> states, std::span<const StateId> values,
-                               MultisetHash& hash) const {
-  MultisetBuilder builder(*this);
+[[gnu::flatten]] void MultisetHasher::add_pairs(std::span<const StateId> states,
+                                                std::span<const StateId> values, MultisetHash& hash) const {
+  MultisetHash product;
   for (std::size_t index = 0; index < states.size(); ++index)
-    builder.add_element({states[index], 0, {{values[index]}}});
-  hash += builder.take_hash();
+    product += hash_single_copy({states[index], 0, {{values[index]}}});
+  hash += product;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

@@ -69,6 +69,9 @@ class MultisetHasher {
     std::array<std::uint64_t, kWordCount> coefficients;
   };
 
+  /// Ignores the count.
+  MultisetHash hash_single_copy(const MultisetElement& element) const;
+
   std::array<Point, MultisetHash::kPointCount> points_;
   LinearHasher linear_hasher_;
 };

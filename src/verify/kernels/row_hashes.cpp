@@ -37,6 +37,28 @@ struct ChecksumTerms {
   }
 };
 
+/// For a hash of the rows' own targets, which can share the expansion with the checksum.
+struct CombinedTerms {
+  struct Sum {
+    HWY_INLINE Sum operator+(const Sum& other) const {
+      return {hash + other.hash, checksum + other.checksum};
+    }
+
+    LinearHash hash;
+    std::uint64_t checksum;
+  };
+
+  HWY_INLINE Sum sum_row(std::span<const StateId> targets) const {
+    return {hash_terms.sum_row(targets), ChecksumTerms::sum_row(targets)};
+  }
+  HWY_INLINE Sum get_change(std::size_t symbol, StateId old_target, StateId target) const {
+    return {hash_terms.get_change(symbol, old_target, target),
+            ChecksumTerms::get_change(symbol, old_target, target)};
+  }
+
+  HashTerms hash_terms;
+};
+
 /// Has an expanded row for each level of a walk, and the sum of its `Terms`.
 template <typename Terms>
 class RowSummer {
@@ -72,32 +94,46 @@ class RowSummer {
   std::array<Sum, kLevelCount> sums_;
 };
 
-template <bool kHasChecksum>
-HWY_INLINE std::uint64_t sum_rows(const RowWalk& walk, const StateId* states, const StateId* patch_states,
-                                  const LinearHasher& hasher, LinearHash* hashes) {
-  RowSummer<HashTerms> hash_summer(walk, patch_states, {hasher});
-  RowSummer<ChecksumTerms> checksum_summer(walk, walk.get_rows().patch_targets.data(), {});
-  std::uint64_t checksum = 0;
+/// `sum_row(step)` returns the hash of the targets of each step in turn.
+HWY_INLINE void hash_steps(const RowWalk& walk, const LinearHasher& hasher, LinearHash* hashes,
+                           auto sum_row) {
   for (const WalkStep& step : walk.get_steps()) {
     __builtin_prefetch(&hashes[(&step)[RowWalk::kPrefetchStepCount].row], /*rw=*/1);
-    hashes[step.row] = hasher.hash_label(step.label) + hash_summer.sum_next_row(step);
-    if constexpr (kHasChecksum) {
-      checksum += get_checksum_factor(states[step.row]) *
-                  (hash_label(step.label) + checksum_summer.sum_next_row(step));
-    }
+    hashes[step.row] = hasher.hash_label(step.label) + sum_row(step);
   }
-  return checksum;
 }
 
 HWY_FLATTEN void sum_hashes(const RowWalk& walk, const StateId* patch_states, const LinearHasher& hasher,
                             LinearHash* hashes) {
-  sum_rows</*kHasChecksum=*/false>(walk, nullptr, patch_states, hasher, hashes);
+  RowSummer<HashTerms> summer(walk, patch_states, {hasher});
+  hash_steps(walk, hasher, hashes, [&](const WalkStep& step) HWY_ATTR { return summer.sum_next_row(step); });
 }
 
 HWY_FLATTEN std::uint64_t sum_hashes_and_checksum(const RowWalk& walk, const StateId* states,
                                                   const StateId* patch_states, const LinearHasher& hasher,
                                                   LinearHash* hashes) {
-  return sum_rows</*kHasChecksum=*/true>(walk, states, patch_states, hasher, hashes);
+  const StateId* own_targets = walk.get_rows().patch_targets.data();
+  std::uint64_t checksum = 0;
+  const auto add_checksum = [&](const WalkStep& step, std::uint64_t target_terms) HWY_ATTR {
+    checksum += get_checksum_factor(states[step.row]) * (hash_label(step.label) + target_terms);
+  };
+  if (patch_states == own_targets) {
+    RowSummer<CombinedTerms> summer(walk, own_targets, {{hasher}});
+    hash_steps(walk, hasher, hashes, [&](const WalkStep& step) HWY_ATTR {
+      const CombinedTerms::Sum sum = summer.sum_next_row(step);
+      add_checksum(step, sum.checksum);
+      return sum.hash;
+    });
+    return checksum;
+  }
+  RowSummer<HashTerms> hash_summer(walk, patch_states, {hasher});
+  RowSummer<ChecksumTerms> checksum_summer(walk, own_targets, {});
+  hash_steps(walk, hasher, hashes, [&](const WalkStep& step) HWY_ATTR {
+    const LinearHash hash = hash_summer.sum_next_row(step);
+    add_checksum(step, checksum_summer.sum_next_row(step));
+    return hash;
+  });
+  return checksum;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify::HWY_NAMESPACE
