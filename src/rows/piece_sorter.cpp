@@ -3,6 +3,8 @@
 #include "rows/piece_sorter.h"
 
 #include <atomic>
+#include <mutex>
+#include <numeric>
 #include <optional>
 
 #include "automaton/part_layouts.h"
@@ -80,9 +82,12 @@ class PieceSorter {
         max_window_size_(options.sort_memory_bytes / ((part.shape.symbol_count + 3) * sizeof(StateId))),
         consume_(consume) {}
 
-  /// A PieceEncoder. It runs ahead of add_piece, which therefore accepts either outcome.
-  void prepare_piece(const DenseRows& rows, PackedRows& packed, InputPiece& piece) const {
-    if (needs_dense_rows_) {
+  /// A PieceEncoder. It runs ahead of add_piece, which therefore accepts each outcome: `encoded`, `rows`, or
+  /// neither if the rows are in the window already.
+  void prepare_piece(const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
+    if (is_in_sorted_window(piece.range)) {
+      copy_to_window(piece.range, rows);
+    } else if (needs_dense_rows_) {
       piece.rows = rows;
     } else {
       compress_piece(rows, packed, piece);
@@ -91,6 +96,7 @@ class PieceSorter {
 
   void add_piece(InputPiece piece) {
     if (window_.row_count == 0) return pass_piece(std::move(piece));
+    const StateNumber end_state = piece.range.get_end_state();
     collect_piece(std::move(piece));
     if (!is_sorting_profitable_ && rows_.get_row_count() >= trial_size_) {
       const auto [unsorted, sorted_patch_count] = run_trial();
@@ -101,8 +107,11 @@ class PieceSorter {
       if (!is_sorting_profitable_ && (!saves_patches || rows_.get_row_count() >= full_size))
         return abandon_window();
       trial_size_ = full_size;
+      // Until now the pieces were compressed, because most first trials fail.
+      needs_dense_rows_ = true;
+      if (is_sorting_profitable_) share_window();
     }
-    if (rows_.get_row_count() < window_.row_count) return;
+    if (end_state < window_.get_end_state()) return;
     sort_window();
     open_window(window_.get_end_state());
   }
@@ -162,7 +171,32 @@ class PieceSorter {
     rows_.clear_rows();
     rows_.reserve_rows(size + (std::size_t{2} << get_chunk_bits(part_.shape)));
     pieces_.clear();
-    needs_dense_rows_ = true;
+    if (is_sorting_profitable_) share_window();
+  }
+
+  /// Lets prepare_piece fill the rest of the window. Nothing resizes `rows_` until it has all pieces.
+  void share_window() {
+    resize_window(window_.row_count);
+    for (InputPiece& piece : pieces_) piece.encoded = {};
+    const std::scoped_lock lock(mutex_);
+    sorted_window_ = window_;
+  }
+
+  bool is_in_sorted_window(StateRange range) {
+    const std::scoped_lock lock(mutex_);
+    return sorted_window_.contains_state(range.first_state);
+  }
+
+  void resize_window(std::size_t row_count) {
+    rows_.states.resize(row_count);
+    rows_.rows.resize_rows(row_count, part_.shape.symbol_count);
+  }
+
+  void copy_to_window(StateRange range, const DenseRows& rows) {
+    const std::size_t first_row = range.first_state - window_.first_state;
+    std::iota(&rows_.states[first_row], &rows_.states[first_row] + range.row_count, to_id(range.first_state));
+    std::ranges::copy(rows.labels, &rows_.rows.labels[first_row]);
+    std::ranges::copy(rows.targets, rows_.rows.get_row(first_row).data());
   }
 
   void close_window() {
@@ -173,13 +207,16 @@ class PieceSorter {
 
   void collect_piece(InputPiece piece) {
     const auto [first_state, row_count] = piece.range;
-    if (piece.encoded.empty()) {
-      rows_.append_rows(list_states(first_state, row_count), piece.rows);
-    } else {
-      rows_.append_rows(
-          RowSetCodec(part_.shape).decode_piece({first_state, row_count, {.bytes = piece.encoded}}));
+    if (!is_sorting_profitable_) resize_window(rows_.get_row_count() + row_count);
+    if (!piece.encoded.empty()) {
+      RowSetCodec codec(part_.shape);
+      copy_to_window(piece.range,
+                     codec.unpack_piece({first_state, row_count, {.bytes = piece.encoded}}).rows);
+    } else if (piece.rows.get_row_count() != 0) {
+      copy_to_window(piece.range, std::exchange(piece.rows, {}));
     }
-    pieces_.push_back({piece.range, piece.checksum});
+    if (is_sorting_profitable_) piece.encoded = {};
+    pieces_.push_back(std::move(piece));
   }
 
   /// Returns the size of some of the collected rows, and their patches after sorting.
@@ -204,6 +241,7 @@ class PieceSorter {
     OrderedPipeline<PackedRows, InputPiece> pipeline(thread_count_, consume_);
     for (InputPiece& piece : pieces_) {
       pipeline.submit_task([&](PackedRows& packed) {
+        if (!piece.encoded.empty()) return std::move(piece);
         compress_piece(
             rows_.rows.copy_rows(piece.range.first_state - window_.first_state, piece.range.row_count),
             packed, piece);
@@ -269,7 +307,11 @@ class PieceSorter {
 
   StateRange window_;  ///< Empty while pieces pass through.
   RowSet rows_{part_.shape.symbol_count};
-  std::vector<InputPiece> pieces_;  ///< The ranges and checksums of `rows_`.
+  /// The ranges and checksums of `rows_`. Until sorting is profitable, those that were encoded stay so.
+  std::vector<InputPiece> pieces_;
+
+  std::mutex mutex_;
+  StateRange sorted_window_;  ///< The last window that prepare_piece may fill. Guarded by `mutex_`.
 };
 
 }  // namespace
