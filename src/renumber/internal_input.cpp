@@ -73,13 +73,13 @@ void record_permutation(const SortedRange& range, StateMapping& internal_states,
   internal_states.synchronize_ranks();
 }
 
-/// Collective. Stores the rows of `range`, with their targets in the numbering `internal_states` unless that
-/// is null.
-InternalInput store_rows(const Context& context, SortedRange range, const StateMapping* internal_states) {
+/// Collective. Starts to store the rows of `range`, with their targets in the numbering `internal_states`
+/// unless that is null. The result has no datasets.
+InternalInput write_rows(const Context& context, SortedRange range, const StateMapping* internal_states,
+                         DatasetWriter& writer) {
   const Shard& shard = context.shard;
   const std::size_t row_count = range.pieces.get_row_count();
   InternalInput internal{{shard.shape}};
-  DatasetWriter writer(shard.store, Retention::kScratch);
   StateId start_state = shard.shape.start_state;
   if (internal_states != nullptr) internal_states->map_states({&start_state, 1});
   internal.automaton.shape.start_state = start_state;
@@ -103,8 +103,7 @@ InternalInput store_rows(const Context& context, SortedRange range, const StateM
   }
   writer.flush_segment();
   // This also ends the lookups in `internal_states`.
-  internal.checksum = all_reduce_value(shard.communicator, internal.checksum);
-  collect_segments(shard, writer, internal.automaton.rows);
+  internal.checksum = sum_summaries(exchange_summaries(shard.communicator, {internal.checksum}), 0);
   return internal;
 }
 
@@ -124,12 +123,17 @@ std::optional<InternalInput> store_internal_input(const Context& context, const 
 
   QueueSpace space(shard, /*budget_divisor=*/4);
   SortedRange range = sort_input(context, pieces, order.value_or(RowOrder()), std::move(sample), space);
-  if (!order) return store_rows(context, std::move(range), nullptr);
-  StateMapping internal_states(shard, context.batch_state_count);
-  DatasetWriter writer(shard.store, Retention::kScratch);
-  record_permutation(range, internal_states, writer);
-  InternalInput internal = store_rows(context, std::move(range), &internal_states);
-  collect_segments(shard, writer, internal.user_states.emplace());
+  DatasetWriter row_writer(shard.store, Retention::kScratch);
+  DatasetWriter permutation_writer(shard.store, Retention::kScratch);
+  std::optional<StateMapping> internal_states;
+  if (order)
+    record_permutation(range, internal_states.emplace(shard, context.batch_state_count), permutation_writer);
+  InternalInput internal =
+      write_rows(context, std::move(range), order ? &*internal_states : nullptr, row_writer);
+  Dataset user_states;
+  collect_segments(shard, std::array{&row_writer, &permutation_writer},
+                   std::array{&internal.automaton.rows, &user_states});
+  if (order) internal.user_states = std::move(user_states);
   return internal;
 }
 

@@ -16,6 +16,16 @@ std::size_t count_rank_buckets(const Context& context, const PieceRange& input) 
                                  input.get_batch_count());
 }
 
+/// Returns the size of the sample of all ranks. Rank 0 sorts it alone, but the largest range of buckets
+/// delays all ranks, so few ranks take more than their minimum.
+std::uint64_t count_sample_rows(const Shard& shard, std::size_t rank_bucket_count) {
+  constexpr std::uint64_t kCheapRowCount = 1 << 16;
+  constexpr std::uint64_t kMinSpacing = 512;
+  return std::max<std::uint64_t>(
+      shard.rank_count * std::max(kSampleRowsPerBucket * rank_bucket_count, kMinSampleRowsPerRank),
+      std::min<std::uint64_t>(kCheapRowCount, shard.shape.state_count / kMinSpacing));
+}
+
 /// Returns the index of each splitter in a sorted sample of `sample_size` rows. The buckets of a rank are
 /// proportional to its share.
 Buffer<std::uint64_t> list_bound_indexes(const RankShares& shares, std::size_t rank_bucket_count,
@@ -46,9 +56,7 @@ SplitterSample::SplitterSample(const Context& context, const PieceRange& input)
     : context_(context),
       input_(input),
       rank_bucket_count_(count_rank_buckets(context, input)),
-      spacing_((context.shard.shape.state_count - 1) /
-                   (context.shard.rank_count *
-                    std::max(kSampleRowsPerBucket * rank_bucket_count_, kMinSampleRowsPerRank)) +
+      spacing_((context.shard.shape.state_count - 1) / count_sample_rows(context.shard, rank_bucket_count_) +
                1),
       space_(context.shard, kSampleBudgetDivisor) {}
 

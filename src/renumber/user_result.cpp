@@ -69,7 +69,6 @@ class OutputTranslator {
       shard_.report_step({"restoring rows", std::min(batch++, batch_count), batch_count});
       translate_tasks(tasks);
     };
-    rows_.reserve_rows(context_.batch_row_count + (std::size_t{1} << shard_.chunk_bits));
     run_piece_tasks(shard_, make_tasks(pieces, std::span(states).subspan(1)),
                     {.decode_piece = decode_piece,
                      .process_batch = process_batch,
@@ -111,43 +110,48 @@ class OutputTranslator {
 
   void translate_tasks(std::span<const PieceTask> tasks) {
     Buffer<StateId> targets;
+    std::size_t row_count = 0;
     for (const PieceTask& task : tasks) {
+      row_count += task.get_column<StateId>(kStates).size();
       for (const TaskPiece& piece : task.pieces) targets.append(piece.rows->patch_targets);
     }
     numbering_.map_states(targets);
+    // Local, so that the lookups of each batch use the same pages.
+    RowSet rows(shape_.symbol_count);
+    rows.reserve_rows(std::min(row_count, context_.batch_row_count + (std::size_t{1} << shard_.chunk_bits)));
     Buffer<StateId> positions;
     StateNumber end_state = kStateNumberLimit;
     for (std::span<const StateId> remaining = targets; const PieceTask& task : tasks) {
       std::span<const StateId> states = task.get_column<StateId>(kStates);
       // Adjacent tasks have adjacent positions, so they share pieces.
       if (std::exchange(end_state, task.first_state + states.size()) != task.first_state) {
-        flush_rows(positions);
+        flush_rows(rows, positions);
         positions = Buffer<StateId>(task.get_column<StateId>(kPositions));
       }
       for (const TaskPiece& piece : task.pieces) {
-        if (rows_.get_row_count() >= context_.batch_row_count) flush_rows(positions);
-        append_unpacked_rows(*piece.rows, remaining, rows_.rows);
-        rows_.states.append(states.first(piece.rows->get_row_count()));
+        if (rows.get_row_count() >= context_.batch_row_count) flush_rows(rows, positions);
+        append_unpacked_rows(*piece.rows, remaining, rows.rows);
+        rows.states.append(states.first(piece.rows->get_row_count()));
         states = states.subspan(piece.rows->get_row_count());
         remaining = remaining.subspan(piece.rows->patch_targets.size());
       }
     }
-    flush_rows(positions);
+    flush_rows(rows, positions);
   }
 
-  /// Starts to store `rows_`, and advances the next of the `positions` in each window.
-  void flush_rows(std::span<StateId> positions) {
+  /// Starts to store `rows`, and advances the next of the `positions` in each window.
+  void flush_rows(RowSet& rows, std::span<StateId> positions) {
     std::vector<RowIndexes> windows(positions.size());
-    for (std::uint32_t row = 0; row < rows_.get_row_count(); ++row)
-      windows[windows_.find_window(rows_.states[row])].push_back(row);
+    for (std::uint32_t row = 0; row < rows.get_row_count(); ++row)
+      windows[windows_.find_window(rows.states[row])].push_back(row);
     for (std::size_t window = 0; window < windows.size(); ++window) {
-      for (const std::span<const std::uint32_t> rows : codec_.split_into_pieces(windows[window])) {
-        writer_.add_piece(positions[window], rows.size(), codec_.encode_piece(rows_, rows));
-        positions[window] += rows.size();
+      for (const std::span<const std::uint32_t> piece : codec_.split_into_pieces(windows[window])) {
+        writer_.add_piece(positions[window], piece.size(), codec_.encode_piece(rows, piece));
+        positions[window] += piece.size();
       }
     }
     writer_.flush_segment();
-    rows_.clear_rows();
+    rows.clear_rows();
   }
 
   const Context& context_;
@@ -158,7 +162,6 @@ class OutputTranslator {
   RowSetCodec codec_{shape_, shard_.profile.compresses_segments, windows_.get_count()};
   DatasetWriter writer_{shard_.store, Retention::kResult};
   std::deque<Buffer<StateId>> task_positions_;
-  RowSet rows_{shape_.symbol_count};
 };
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "base/record_codec.h"
 #include "collective/in_process.h"
 #include "engine/local_engine.h"
@@ -144,23 +146,34 @@ TEST(RenumberingTest, SortsTheStatesOfFewerWorkersThanTheSampleSpacing) {
   EXPECT_FALSE(choose_symbols(sharded, 2, /*is_permuted=*/false).empty());
 }
 
-TEST(RenumberingTest, ReadsACompactInputOnce) {
-  /// Counts the bytes that are read from its first segment.
+TEST(RenumberingTest, ReadsTheInputAndTheResultOnceAndTheInternalResultNever) {
+  /// Counts the bytes that are read from each segment.
   struct CountingStore : MemoryStore {
     CountingStore() : MemoryStore(/*is_remote=*/true) {}
     std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
-      for (const SegmentRange& range : ranges) byte_count += range.segment.locator[0] == 0 ? range.size : 0;
+      const std::scoped_lock lock(counter_mutex);
+      for (const SegmentRange& range : ranges) byte_counts[range.segment.locator[0]] += range.size;
       return MemoryStore::read_ranges(ranges);
     }
-    std::atomic<std::uint64_t> byte_count = 0;
+    std::mutex counter_mutex;
+    std::map<std::uint64_t, std::uint64_t> byte_counts;
   } store;
   const Automaton input =
       make_generator({.family = "ids", .state_count = 9000, .symbol_count = 8})->generate_automaton();
   RandomEngine random(input.shape.state_count);
   const Dataset rows = store_in_permuted_pieces(store, input, random);
-  minimize_in_process(store, {input.shape, rows}, checksum_rows(0, input.rows), 1,
-                      {.renumbering_mode = RenumberingMode::kAlways});
-  EXPECT_EQ(store.byte_count, rows.at(0).segment.size);
+  const Checkpoint result = minimize_in_process(store, {input.shape, rows}, checksum_rows(0, input.rows), 1,
+                                                {.renumbering_mode = RenumberingMode::kAlways})
+                                .checkpoint;
+  const Renumbering& renumbering = result.renumbering;
+  for (const Dataset* dataset : {&rows, &result.input.rows, &renumbering.user_states,
+                                 &result.quotient.output.rows, &result.quotient.state_map}) {
+    for (const DatasetSegment& entry : *dataset)
+      EXPECT_EQ(store.byte_counts[entry.segment.locator[0]], entry.segment.size);
+  }
+  for (const Dataset* dataset :
+       {&renumbering.internal_output.rows, &renumbering.internal_state_map, &renumbering.user_output_states})
+    EXPECT_EQ(store.byte_counts[dataset->at(0).segment.locator[0]], 0);
 }
 
 /// A finished job whose stored datasets a test replaces.
