@@ -8,6 +8,9 @@ namespace {
 constexpr unsigned kWordShift = 6;
 constexpr std::uint32_t kBitMask = (1U << kWordShift) - 1;
 
+Buffer<StateId> list_distinct_words(std::span<const StateId> keys, StateId max_key, unsigned shift,
+                                    std::span<std::uint32_t> indexes);
+
 /// Returns the distinct values of `keys[i] >> shift` in ascending order, and sets `indexes[i]` to the index
 /// of its value in the result.
 ///
@@ -19,7 +22,7 @@ Buffer<StateId> list_distinct_keys(std::span<const StateId> keys, StateId max_ke
   const std::size_t max_word = max_key >> shift >> kWordShift;
   const bool is_sparse = max_word > keys.size();
   Buffer<StateId> words;
-  if (is_sparse) words = list_distinct_keys(keys, max_key, shift + kWordShift, indexes);
+  if (is_sparse) words = list_distinct_words(keys, max_key, shift + kWordShift, indexes);
   const auto get_word = [=](std::size_t index) {
     return is_sparse ? indexes[index] : keys[index] >> shift >> kWordShift;
   };
@@ -45,6 +48,26 @@ Buffer<StateId> list_distinct_keys(std::span<const StateId> keys, StateId max_ke
     const Word word = bitmap[get_word(index)];
     indexes[index] = word.first_index + std::popcount(word.bits & (get_bit(index) - 1));
   }
+  return values;
+}
+
+/// Like list_distinct_keys. If most values repeat the one before, it passes only the first of each run on.
+Buffer<StateId> list_distinct_words(std::span<const StateId> keys, StateId max_key, unsigned shift,
+                                    std::span<std::uint32_t> indexes) {
+  constexpr std::size_t kMinMeanRunSize = 3;
+  const auto starts_run = [=](std::size_t index) -> std::uint32_t {
+    return (keys[index] ^ keys[index - 1]) >> shift != 0 ? 1 : 0;
+  };
+  std::size_t run_count = 1;
+  for (std::size_t index = 1; index < keys.size(); ++index) run_count += starts_run(index);
+  if (run_count * kMinMeanRunSize > keys.size()) return list_distinct_keys(keys, max_key, shift, indexes);
+  Buffer<StateId> run_keys(run_count, keys[0]);
+  std::uint32_t run = indexes[0] = 0;
+  for (std::size_t index = 1; index < keys.size(); ++index)
+    run_keys[indexes[index] = run += starts_run(index)] = keys[index];
+  Buffer<std::uint32_t> run_indexes(run_count);
+  Buffer<StateId> values = list_distinct_keys(run_keys, max_key, shift, run_indexes);
+  for (std::uint32_t& index : indexes) index = run_indexes[index];
   return values;
 }
 

@@ -25,10 +25,11 @@ TEST(LookupTest, GathersEveryKeyCountInPlace) {
 
 TEST(LookupPlanTest, RequestsEachKeyOnceInAscendingOrder) {
   for (const StateId max_key : {StateId{0}, StateId{1000}, StateId{1} << 20, kMaxStateCount}) {
-    for (const std::size_t key_count : {1, 40, 20'000}) {
+    for (const auto& [key_count, run_size] : {std::pair{1U, 2U}, {40, 2}, {20'000, 2}, {20'000, 9}}) {
       Buffer<StateId> keys{max_key, max_key};
       while (keys.size() < key_count)
-        keys.push_back(mix_bits(keys.size() / 2) % (std::uint64_t{max_key} + 1));
+        keys.push_back((mix_bits(keys.size() / run_size) + keys.size() % run_size / 2) %
+                       (std::uint64_t{max_key} + 1));
       const LookupPlan plan(3, keys, [](StateId key) { return StateLocation{key % 3, LocalIndex(key / 3)}; });
       const std::set<StateId> distinct_keys(keys.begin(), keys.end());
       ASSERT_TRUE(std::ranges::equal(plan.get_requested_keys(), distinct_keys));

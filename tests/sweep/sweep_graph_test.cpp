@@ -100,6 +100,23 @@ void expect_targets(const Automaton& input, const Chunk& chunk, const SweepGraph
     for (const Slot slot : lists.get_targets(row)) listed_states.insert(ghosts.get_state(slot));
     ASSERT_TRUE(std::ranges::equal(listed_states, expected_states));
   }
+  for (std::size_t index = 0; index < lists.slots.size(); ++index) {
+    ASSERT_GE(index, lists.offsets[lists.rows[index]]);
+    ASSERT_LT(index, lists.offsets[lists.rows[index] + 1]);
+  }
+}
+
+void expect_targets_of_selected_rows(const Automaton& input, const Chunk& chunk, const SweepGraph& graph) {
+  const auto is_selected = [](RowOffset row, RowOffset /*reference*/) { return mix_bits(row) % 7 == 0; };
+  std::vector<std::multiset<StateId>> targets(chunk.state_count);
+  graph.for_each_target(chunk, is_selected, [&](RowOffset row, Slot slot) {
+    targets[row].insert(graph.get_ghosts().get_state(slot));
+  });
+  for (RowOffset row = 0; row < chunk.state_count; ++row) {
+    const std::span states = input.rows.get_row(chunk.first_state + row);
+    const std::set<StateId> expected(states.begin(), is_selected(row, row) ? states.end() : states.begin());
+    ASSERT_TRUE(std::ranges::equal(targets[row], expected)) << "row " << row;
+  }
 }
 
 Buffer<std::uint32_t> count_predecessors_naively(const Automaton& input) {
@@ -122,6 +139,7 @@ std::uint64_t check_graph(const Automaton& input, Rank rank_count, const RankMem
     expect_pushed_changes(shard, graph.get_ghosts());
     expect_sums(input, shard, graph, values);
     for (const Chunk& chunk : shard.chunks) expect_targets(input, chunk, graph);
+    for (const Chunk& chunk : shard.chunks) expect_targets_of_selected_rows(input, chunk, graph);
     Buffer<std::uint32_t> counts = graph.count_predecessors();
     graph.get_ghosts().reduce_values<std::uint32_t>(counts, std::plus());
     for (LocalIndex index{}; index < shard.local_state_count; ++index)

@@ -139,7 +139,7 @@ void add_hot_candidates(const SweepGraph& graph, const Chunk& chunk,
     return get_priority(row_candidates[row]) >
            std::max(get_priority(row_candidates[reference]), kHotPriority);
   };
-  graph.for_each_target(chunk, outranks_reference, is_hot, add_candidate);
+  graph.for_each_target(chunk, outranks_reference, add_candidate);
 }
 
 void choose_parents(const Shard& shard, const SweepGraph& graph, const RegionOptions& options,

@@ -31,7 +31,7 @@ class RadiusSearch {
       index_.visit_regions([&](std::uint32_t unit) { return hop_count == 0 || requests.has_packets(unit); },
                            [&](std::uint32_t unit, const Region& region) {
                              Buffer<Radius> radii = read_node_radii(unit, region, requests);
-                             search_region(region, radii);
+                             search_region(unit, region, radii);
                              packet_count += report_members(unit, region, radii, results);
                              if (hop_count < kMaxHopCount)
                                node_radii_[unit] = store_.store_values(std::move(radii));
@@ -49,6 +49,11 @@ class RadiusSearch {
   }
 
  private:
+  struct KeptEdges {
+    Buffer<std::uint32_t> offsets;
+    Buffer<std::uint32_t> neighbors;
+  };
+
   /// Returns the radii of the members as last reported, and the current ones of the outer nodes.
   Buffer<Radius> read_node_radii(std::uint32_t unit, const Region& region, UnitExchange& requests) {
     Buffer<Radius> radii = node_radii_[unit].take_values();
@@ -62,13 +67,24 @@ class RadiusSearch {
   }
 
   /// Leaves the new radii in `values_`.
-  void search_region(const Region& region, std::span<const Radius> radii) {
+  void search_region(std::uint32_t unit, const Region& region, std::span<const Radius> radii) {
     values_.assign(region.get_node_count(), 0);
     for (const NodeRun& run : region.runs) {
       for (std::uint32_t node = run.get_member_end(); node < run.get_end(); ++node)
         propagator_.add_seed(node, to_value(radii[node]));
     }
-    propagator_.propagate_values(adjacency_.reverse_edges(region.predecessors), values_);
+    KeptEdges& kept = kept_edges_[unit];
+    if (!kept.offsets.empty()) {
+      propagator_.propagate_values({kept.offsets, kept.neighbors}, values_);
+      return;
+    }
+    const Adjacency successors = adjacency_.reverse_edges(region.predecessors);
+    propagator_.propagate_values(successors, values_);
+    const std::uint64_t size = successors.offsets.size_bytes() + successors.neighbors.size_bytes();
+    if (size > spare_bytes_) return;
+    spare_bytes_ -= size;
+    kept.offsets.append(successors.offsets);
+    kept.neighbors.append(successors.neighbors);
   }
 
   /// Returns the number of packets.
@@ -116,6 +132,9 @@ class RadiusSearch {
   Buffer<Radius> radii_;
   SpillStore store_ = index_.make_buffer();
   std::vector<StoredBuffer<Radius>> node_radii_;  ///< By unit.
+  /// By unit: the reversed edges, while they fit `spare_bytes_`.
+  std::vector<KeptEdges> kept_edges_{node_radii_.size()};
+  std::uint64_t spare_bytes_ = index_.buffer_bytes;
   AdjacencyBuilder adjacency_;
   Propagator propagator_;
   Buffer<ClosureValue> values_;

@@ -89,13 +89,9 @@ StateId find_first_unproved_state(const RefineContext& context, const SweepGraph
     const Chunk& chunk = shard.chunks[start.index >> shard.chunk_bits];
     is_proved[start.index] = 1;
     const RowOffset start_row = start.index - chunk.first_index;
-    const Buffer<bool> is_listed =
-        graph.select_rows(chunk, [&](RowOffset row, RowOffset) { return row == start_row; });
-    for (const Slot target : graph
-                                 .list_targets(
-                                     chunk, [](Slot) { return true; }, is_listed)
-                                 .get_targets(start_row))
-      is_proved[target] = 1;
+    graph.for_each_target(
+        chunk, [&](RowOffset row, RowOffset) { return row == start_row; },
+        [&](RowOffset, Slot target) { is_proved[target] = 1; });
   }
   ghosts.reduce_values(std::span(is_proved), std::bit_or{});
   LocalIndex index{};

@@ -6,8 +6,6 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-constexpr unsigned kEdgeCacheBits = 16;
-
 /// Collective: one exchange. Replaces each of `arrays` by those of all ranks, in rank order.
 template <Serializable... Records>
 void announce_records(Communicator& communicator, Buffer<Records>&... arrays) {
@@ -31,7 +29,7 @@ void announce_records(Communicator& communicator, Buffer<Records>&... arrays) {
 TreeGraph::TreeGraph(const RefineContext& context, std::uint64_t max_replicated_count)
     : shard_(context.shard),
       max_replicated_count_(max_replicated_count),
-      recent_edges_(std::size_t{1} << kEdgeCacheBits, 0) {
+      recent_pairs_(std::size_t{1} << kPairCacheBits, 0) {
   constexpr std::uint64_t kStatesPerRecord = 4;
   constexpr std::uint64_t kMinCapacity = 256;
   const std::uint64_t max_count = context.options.batch_record_count;
@@ -46,8 +44,6 @@ Rank TreeGraph::get_home(StateId root) const {
 }
 
 void TreeGraph::add_edge(StateId source, const TreeVisit& visit) {
-  const std::uint64_t key = mix_bits(source) + visit.root;
-  if (std::exchange(recent_edges_[hash_to_slot(key, kEdgeCacheBits)], key) == key) return;
   Buffer<Edge>& message = edge_outbox_[get_home(source)];
   if (message.size() < message_capacity_) message.push_back({source, visit});
 }
@@ -66,7 +62,7 @@ void TreeGraph::sort_edges() {
 }
 
 void TreeGraph::finish_edges() {
-  recent_edges_ = {};
+  recent_pairs_ = {};
   edges_ = concatenate_messages(exchange_records(shard_.communicator, edge_outbox_).messages);
   sort_edges();
   const StateId start = shard_.shape.start_state;

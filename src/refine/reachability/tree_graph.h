@@ -36,7 +36,13 @@ class TreeGraph {
   /// Replicates up to `max_replicated_count` edges and visits, which is equal on all ranks.
   TreeGraph(const RefineContext& context, std::uint64_t max_replicated_count);
 
-  /// The `depth` of `visit` counts from the root `source`. One edge for each pair of trees is kept.
+  /// Returns false only if it was called with the same roots before. One edge for each such pair is enough.
+  bool insert_pair(StateId source, StateId target) {
+    const std::uint64_t key = mix_bits(source) + target;
+    return std::exchange(recent_pairs_[hash_to_slot(key, kPairCacheBits)], key) != key;
+  }
+
+  /// The `depth` of `visit` counts from the root `source`.
   void add_edge(StateId source, const TreeVisit& visit);
 
   /// Collective: one exchange. Call it once, after add_edge. Offers the tree of the start.
@@ -53,6 +59,8 @@ class TreeGraph {
   void list_visited_members(std::span<const TreePosition> positions, MemberVisitor visit_member);
 
  private:
+  static constexpr unsigned kPairCacheBits = 14;
+
   struct Edge {
     StateId get_source() const { return source; }
 
@@ -72,7 +80,7 @@ class TreeGraph {
   std::size_t batch_size_;
   std::size_t message_capacity_;
   Outbox<Edge> edge_outbox_{shard_.rank_count};
-  Buffer<std::uint64_t> recent_edges_;  ///< A lossy set of the hashes of pairs of roots.
+  Buffer<std::uint64_t> recent_pairs_;  ///< A lossy set of the hashes of pairs of roots.
   Buffer<Edge> edges_;                  ///< By ascending `source`. One that was followed leads to kNoState.
   std::uint64_t unfollowed_count_ = 0;  ///< Of `edges_`.
   bool is_replicated_ = false;          ///< Equal on all ranks.

@@ -95,14 +95,20 @@ class TreeSearch {
                            [](TreePosition position) { return position.depth == 0 ? 1 : 0; });
     is_entry_.append(std::span(is_root).first(positions_.size()));
     graph_.get_ghosts().push_values(std::span(is_root));
+    Buffer<StateId> states(is_root.size());
+    graph_.get_ghosts().for_each_slot(
+        [data = states.data()](std::size_t slot, StateId state) { data[slot] = state; });
     for (const Chunk& chunk : shard_.chunks) {
       report_chunk(chunk);
       const RowTargets& lists =
           graph_.list_targets(chunk, [flags = is_root.data()](Slot slot) { return flags[slot] != 0; });
-      for (std::size_t edge = 0; edge < lists.slots.size(); ++edge) {
-        const std::size_t index = chunk.first_index + lists.rows[edge];
-        is_entry_[index] |=
-            graph_.get_ghosts().get_state(lists.slots[edge]) == positions_[index].root ? 1 : 0;
+      const TreePosition* positions = &positions_[chunk.first_index];
+      std::uint8_t* is_entry = &is_entry_[chunk.first_index];
+      const std::uint16_t* row = lists.rows.data();
+      const StateId* slot_states = states.data();
+      for (const Slot slot : lists.slots) {
+        is_entry[*row] |= slot_states[slot] == positions[*row].root ? 1 : 0;
+        ++row;
       }
     }
   }
@@ -116,9 +122,10 @@ class TreeSearch {
     for (const Chunk& chunk : shard_.chunks) {
       report_chunk(chunk);
       const TreePosition* positions = &positions_[chunk.first_index];
-      const auto add_edge = [&](RowOffset row, Slot slot) {
-        const StateId root = entry_roots[slot] - 1;
+      const auto add_edge = [this, positions, roots = entry_roots.data()](RowOffset row, Slot slot) {
+        const StateId root = roots[slot] - 1;
         if (select_value(root == kNoState, positions[row].root, root) == positions[row].root) return;
+        if (!trees_.insert_pair(positions[row].root, root)) return;
         trees_.add_edge(positions[row].root,
                         {root, graph_.get_ghosts().get_state(slot), positions[row].depth + 1});
       };
@@ -128,7 +135,7 @@ class TreeSearch {
           [&](RowOffset row, RowOffset reference) {
             return positions[row].root != positions[reference].root;
           },
-          [&](Slot slot) { return entry_roots[slot] != 0; }, add_edge);
+          add_edge);
     }
   }
 
@@ -205,7 +212,7 @@ class TreeSearch {
           [&](RowOffset row, RowOffset reference) {
             return depths[row] != kUnvisitedDepth && depths[reference] == kUnvisitedDepth;
           },
-          [&](Slot slot) { return is_selected[slot] != 0; }, add_offer);
+          add_offer);
     }
     return offer_count;
   }

@@ -138,6 +138,25 @@ void SweepGraph::mask_selected_symbols(const DeltaRows& rows, std::uint32_t firs
   });
 }
 
+Buffer<std::uint16_t> SweepGraph::list_references(const Chunk& chunk) const {
+  Buffer<std::uint16_t> references;
+  for_each_part(chunk, [&](const DeltaRows& rows) { references.append(rows.references); });
+  std::uint16_t row = 0;
+  for (std::uint16_t& reference : references) reference = std::min<std::uint16_t>(reference - 1, row++);
+  return references;
+}
+
+const RowTargets& SweepGraph::list_rows(const Chunk& chunk, std::span<const std::uint16_t> references,
+                                        std::span<const RowOffset> rows) const {
+  Buffer<bool> is_listed(references.size(), false);
+  for (RowOffset row : rows) {
+    while (!std::exchange(is_listed[row], true)) row = references[row];
+  }
+  for_each_part(
+      chunk, [&](const DeltaRows& part) { lister_.list_part(part, shard_.shape.symbol_count, is_listed); });
+  return lister_.lists;
+}
+
 /// The transpose of a sweep: a patch counts for its row and for each row that inherits from that.
 Buffer<std::uint32_t> SweepGraph::count_predecessors() const {
   Buffer<std::uint32_t> counts(get_slot_count(), 0);

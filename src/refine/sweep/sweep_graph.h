@@ -45,39 +45,32 @@ class SweepGraph {
   std::span<const Slot> find_targets(const Chunk& chunk, std::uint32_t symbol) const;
 
   /// Returns the distinct targets for which `is_selected(slot)` holds. Their order within a row is arbitrary.
-  /// If `is_row_listed` is not empty, it is a result of select_rows, and the other rows get no targets.
-  const RowTargets& list_targets(const Chunk& chunk, std::predicate<Slot> auto is_selected,
-                                 std::span<const bool> is_row_listed = {}) const {
+  const RowTargets& list_targets(const Chunk& chunk, std::predicate<Slot> auto is_selected) const {
     for_each_part(chunk, [&](const DeltaRows& rows) {
       select_slots(rows, is_selected);
-      lister_.list_part(rows, shard_.shape.symbol_count, is_row_listed);
+      lister_.list_part(rows, shard_.shape.symbol_count, /*is_row_listed=*/{});
     });
     return lister_.lists;
   }
 
-  /// Returns a flag for each row that `is_selected(row, reference)` accepts, or that such a row inherits
-  /// from. A row without a reference is passed as its own.
-  Buffer<bool> select_rows(const Chunk& chunk, std::predicate<RowOffset, RowOffset> auto is_selected) const {
-    Buffer<std::uint16_t> references;
-    for_each_part(chunk, [&](const DeltaRows& rows) { references.append(rows.references); });
-    Buffer<bool> flags(chunk.state_count, false);
-    for (RowOffset row = chunk.state_count; row-- > 0;) {
-      const RowOffset reference = references[row] == 0 ? row : references[row] - 1;
-      const bool is_listed = flags[row] | is_selected(row, reference);
-      flags[reference] |= flags[row] = is_listed;
+  /// Calls `visit(row, target)` for the distinct targets of the rows that `is_selected(row, reference)`
+  /// accepts, by ascending row. A row without a reference is passed as its own. Invalidates the result of
+  /// list_targets.
+  void for_each_target(const Chunk& chunk, std::predicate<RowOffset, RowOffset> auto is_selected,
+                       auto visit) const {
+    const Buffer<std::uint16_t> references = list_references(chunk);
+    Buffer<RowOffset> rows(chunk.state_count);
+    std::size_t count = 0;
+    for (RowOffset row = 0; row < references.size(); ++row) {
+      rows[count] = row;
+      count += is_selected(row, references[row]) ? 1 : 0;
     }
-    return flags;
-  }
-
-  /// Calls `visit(row, target)` for the targets for which `is_target_selected(slot)` holds, in the rows that
-  /// `is_row_selected(row, reference)` accepts, and in some others.
-  void for_each_target(const Chunk& chunk, std::predicate<RowOffset, RowOffset> auto is_row_selected,
-                       std::predicate<Slot> auto is_target_selected, auto visit) const {
-    const Buffer<bool> is_row_listed = select_rows(chunk, is_row_selected);
-    if (std::ranges::count(is_row_listed, true) == 0) return;
-    const RowTargets& lists = list_targets(chunk, is_target_selected, is_row_listed);
-    for (std::size_t index = 0; index < lists.slots.size(); ++index)
-      visit(RowOffset{lists.rows[index]}, lists.slots[index]);
+    if (count == 0) return;
+    rows.resize(count);
+    const RowTargets& lists = list_rows(chunk, references, rows);
+    for (const RowOffset row : rows) {
+      for (const Slot target : lists.get_targets(row)) visit(row, target);
+    }
   }
 
   /// Returns the masks of the 64 symbols from `first_symbol` on for whose targets `is_selected(slot)` holds.
@@ -141,6 +134,11 @@ class SweepGraph {
   }
   /// The result is valid until the next call.
   DeltaRows read_part(const StoredPart& part) const;
+  /// Returns the reference of each row, or the row itself.
+  Buffer<std::uint16_t> list_references(const Chunk& chunk) const;
+  /// Lists all targets of `rows`, and of those that they inherit from.
+  const RowTargets& list_rows(const Chunk& chunk, std::span<const std::uint16_t> references,
+                              std::span<const RowOffset> rows) const;
   void mask_selected_symbols(const DeltaRows& rows, std::uint32_t first_symbol) const;
 
   const Shard& shard_;

@@ -27,12 +27,10 @@ HWY_INLINE void fill_rows(std::uint16_t* rows, std::size_t count, std::uint16_t 
   } while ((index += simd::Lanes(kRowTag)) < count);
 }
 
-/// Lists the selected targets that the patches add and drop.
-HWY_INLINE void list_changes(const DeltaRows& part, TargetLister& lister) {
-  const std::size_t patch_count = part.targets.size();
-  lister.added_slots.resize(patch_count + kGroupSize);
-  lister.dropped_slots.resize(patch_count + kGroupSize);
-  lister.change_counts.resize(patch_count + 1);
+/// Lists the targets that the patches [`first`, `end`) add and drop: all, or only the selected ones.
+template <bool kSelects>
+HWY_INLINE void list_changes(const DeltaRows& part, std::size_t first, std::size_t end,
+                             TargetLister& lister) {
   Slot* HWY_RESTRICT added = lister.added_slots.data();
   Slot* HWY_RESTRICT dropped = lister.dropped_slots.data();
   std::uint64_t* HWY_RESTRICT counts = lister.change_counts.data();
@@ -41,14 +39,14 @@ HWY_INLINE void list_changes(const DeltaRows& part, TargetLister& lister) {
   const DeltaRows rows = part;
   std::uint32_t added_count = 0;
   std::uint32_t dropped_count = 0;
-  counts[0] = 0;
-  for (std::size_t patch = 0; patch < patch_count; ++patch) {
+  counts[first] = 0;
+  for (std::size_t patch = first; patch < end; ++patch) {
     added[added_count] = rows.targets[patch];
     dropped[dropped_count] = rows.get_removed_target(patch);
     added_count += static_cast<unsigned>(rows.has_flag(patch, kAddsTarget)) &
-                   static_cast<unsigned>(is_target_selected[patch]);
+                   static_cast<unsigned>(!kSelects || is_target_selected[patch]);
     dropped_count += static_cast<unsigned>(rows.has_flag(patch, kDropsTarget)) &
-                     static_cast<unsigned>(is_removal_selected[rows.removals[patch]]);
+                     static_cast<unsigned>(!kSelects || is_removal_selected[rows.removals[patch]]);
     counts[patch + 1] = pack_pair(added_count, dropped_count);
   }
   std::fill_n(dropped + dropped_count, 2, kNoSlot);
@@ -73,22 +71,26 @@ HWY_INLINE Slot* copy_inherited(const Slot* inherited, std::size_t count, const 
   return output;
 }
 
-}  // namespace
-
-void list_part_targets(const DeltaRows& part, std::uint32_t symbol_count, std::span<const bool> is_row_listed,
-                       TargetLister& lister) {
+/// Lists the selected targets of all rows, or all targets of some rows.
+template <bool kListsAllRows>
+HWY_INLINE void list_rows(const DeltaRows& part, std::uint32_t symbol_count,
+                          std::span<const bool> is_row_listed, TargetLister& lister) {
   RowTargets& lists = lister.lists;
   if (part.first_row == 0) lists.offsets.assign(1, 0);
   std::uint32_t count = lists.offsets.back();
   const std::size_t row_count = part.references.size();
   lists.offsets.resize(1 + part.first_row + row_count);
-  list_changes(part, lister);
+  lister.added_slots.resize(part.targets.size() + kGroupSize);
+  lister.dropped_slots.resize(part.targets.size() + kGroupSize);
+  lister.change_counts.resize(part.targets.size() + 1);
+  if (kListsAllRows) list_changes<true>(part, 0, part.targets.size(), lister);
   std::uint32_t* HWY_RESTRICT offsets = lists.offsets.data();
   const std::uint16_t* references = part.references.data();
   const std::uint16_t* patch_counts = part.patch_counts.data();
   const Slot* added = lister.added_slots.data();
   const Slot* dropped = lister.dropped_slots.data();
   const std::uint64_t* change_counts = lister.change_counts.data();
+  std::size_t end_patch = 0;
   constexpr std::size_t kRowsPerResize = 64;
   for (std::size_t first = 0; first < row_count; first += kRowsPerResize) {
     lists.slots.resize(count + kRowsPerResize * symbol_count + kGroupSize);
@@ -97,10 +99,11 @@ void list_part_targets(const DeltaRows& part, std::uint32_t symbol_count, std::s
     std::uint16_t* rows = lists.rows.data();
     const std::size_t end = std::min(first + kRowsPerResize, row_count);
     for (std::size_t index = first, row = part.first_row + first; index < end; ++index, ++row) {
-      const std::uint64_t earlier_changes = *change_counts;
-      change_counts += patch_counts[index];
-      if (is_row_listed.empty() || is_row_listed[row]) {
-        const std::uint64_t changes = *change_counts - earlier_changes;
+      const std::size_t first_patch = std::exchange(end_patch, end_patch + patch_counts[index]);
+      if (kListsAllRows || is_row_listed[row]) {
+        if (!kListsAllRows) list_changes<false>(part, first_patch, end_patch, lister);
+        const std::uint64_t earlier_changes = change_counts[first_patch];
+        const std::uint64_t changes = change_counts[end_patch] - earlier_changes;
         const std::size_t reference = references[index];
         const std::uint32_t inherited = offsets[reference - (reference != 0 ? 1 : 0)];
         Slot* output = copy_inherited(slots + inherited, offsets[reference] - inherited,
@@ -119,6 +122,14 @@ void list_part_targets(const DeltaRows& part, std::uint32_t symbol_count, std::s
   }
   lists.slots.resize(count);
   lists.rows.resize(count);
+}
+
+}  // namespace
+
+void list_part_targets(const DeltaRows& part, std::uint32_t symbol_count, std::span<const bool> is_row_listed,
+                       TargetLister& lister) {
+  if (is_row_listed.empty()) return list_rows<true>(part, symbol_count, is_row_listed, lister);
+  list_rows<false>(part, symbol_count, is_row_listed, lister);
 }
 
 void list_part_rows(const DeltaRows& part, Buffer<std::uint16_t>& patch_rows) {

@@ -20,7 +20,8 @@ struct RowTargets {
 /// Reuses its memory from part to part.
 struct TargetLister {
   /// Appends the lists of `part` to `lists`, which restart with the first part of a chunk. If `is_row_listed`
-  /// is not empty, the rows without that flag get no targets, and no listed row may refer to one.
+  /// is empty, they have the selected targets. Otherwise they have all targets of the rows with that flag,
+  /// none of which may refer to a row without it.
   void list_part(const DeltaRows& part, std::uint32_t symbol_count, std::span<const bool> is_row_listed);
 
   Buffer<bool> is_target_selected;   ///< By patch of the next part.
