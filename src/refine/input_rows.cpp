@@ -1,5 +1,7 @@
 #include "refine/input_rows.h"
 
+#include "refine/row_sample.h"
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
@@ -66,15 +68,13 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
     pieces_[get_chunk_start(piece)].push_back(std::move(piece));
   release_memory(shard, 0);  // An earlier epoch may have had more.
 
-  // Each rank samples one chunk. The lower bound limits the harm of a sample that is not typical.
-  std::uint64_t patch_count = 0;
-  if (!shard.chunks.empty()) {
-    for_each_piece(shard.chunks[shard.chunks.size() / 2],
-                   [&](StateId, const PackedRows& rows) { patch_count += rows.patch_targets.size(); });
-  }
+  const RowSample sample = all_reduce_value(shard.communicator, sample_rows(shard, *this));
+  release_buffers();
+  // The lower bound limits the harm of a sample that is not typical.
   const std::uint64_t lower_bound = std::uint64_t{symbol_count_ / 16 + 1} << shard.chunk_bits;
-  patches_per_chunk_ =
-      std::max(all_reduce_value(shard.communicator, patch_count) / shard.rank_count, lower_bound);
+  patches_per_chunk_ = std::max(sample.patch_count / shard.rank_count, lower_bound);
+  has_shared_targets_ = sample.has_shared_targets();
+  has_clustered_targets_ = sample.has_clustered_targets();
 }
 
 void InputRows::release_memory(const Shard& shard, std::uint64_t index_bytes) {

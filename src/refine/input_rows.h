@@ -73,6 +73,14 @@ class InputRows {
   /// Returns all pieces in ascending order, and leaves none.
   std::vector<LoadedPiece> take_pieces();
 
+  /// Whether neighboring rows share most of their targets, as those compiled from rules do. A function of the
+  /// automaton alone, so it may decide about block numbers.
+  bool has_shared_targets() const { return has_shared_targets_; }
+
+  /// Whether a pass over the rows that reads a word of each target misses the cache at most once a row. Also
+  /// a function of the automaton alone.
+  bool has_clustered_targets() const { return has_clustered_targets_; }
+
   /// An estimate. Equal on all ranks.
   std::uint64_t get_patches_per_chunk() const { return patches_per_chunk_; }
 
@@ -92,6 +100,8 @@ class InputRows {
 
   std::uint32_t symbol_count_ = 0;
   std::uint64_t patches_per_chunk_ = 1;
+  bool has_shared_targets_ = false;
+  bool has_clustered_targets_ = false;
   boost::unordered_flat_map<StateId, std::vector<LoadedPiece>>
       pieces_;  ///< By the first state of their chunk.
   PackedRows packed_piece_;

@@ -1,31 +1,20 @@
 #include "refine/sweep_structures.h"
 
-#include "refine/index/row_sample.h"
-
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-bool SweepStructures::is_compressible() {
-  if (!is_compressible_) is_compressible_ = has_shared_targets(context_);
-  return *is_compressible_;
-}
-
-bool SweepStructures::has_locality() {
-  if (!has_locality_) {
-    has_locality_ =
-        context_.shard.shape.state_count / kScatteredSweepFactor >= context_.options.min_swept_state_count ||
-        has_clustered_targets(context_);
-  }
-  return *has_locality_;
+bool SweepStructures::has_locality() const {
+  return context_.shard.shape.state_count / kScatteredSweepFactor >= context_.options.min_swept_state_count ||
+         context_.input.has_clustered_targets();
 }
 
 // An incomplete closure splits equivalent states whatever the coefficients, so only the first attempt has
 // closures.
-bool SweepStructures::allows_sweep_round() {
+bool SweepStructures::allows_sweep_round() const {
   const RefineOptions& options = context_.options;
   const std::uint32_t round = context_.checkpoint.progress.round;
   return options.seed == kFirstSeed && context_.shard.shape.state_count >= options.min_swept_state_count &&
-         (round == 0 || round < context_.checkpoint.sweep_schedule.first_index_round) && is_compressible() &&
-         has_locality();
+         (round == 0 || round < context_.checkpoint.sweep_schedule.first_index_round) &&
+         context_.input.has_shared_targets() && has_locality();
 }
 
 const SweepGraph& SweepStructures::get_graph() {

@@ -7,17 +7,14 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
-/// What reachability and the sweep rounds share. Each part is built on its first use, so all functions are
-/// collective.
+/// What reachability and the sweep rounds share. Each part is built on its first use, so the functions that
+/// are not const are collective.
 class SweepStructures {
  public:
   explicit SweepStructures(const RefineContext& context) : context_(context) {}
 
-  /// See has_shared_targets.
-  bool is_compressible();
-
   /// Whether the current round is a sweep round. A function of the input and the round alone.
-  bool allows_sweep_round();
+  bool allows_sweep_round() const;
 
   /// The result is valid until release_memory.
   const SweepGraph& get_graph();
@@ -37,11 +34,9 @@ class SweepStructures {
   }
 
  private:
-  bool has_locality();
+  bool has_locality() const;
 
   const RefineContext& context_;
-  std::optional<bool> is_compressible_;
-  std::optional<bool> has_locality_;
   std::optional<SweepGraph> graph_;
   std::optional<RegionForest> forest_;
   std::optional<RegionWriter> region_writer_;

@@ -1,6 +1,5 @@
 #include "refine/reachability/shortcut_schedule.h"
 
-#include "refine/index/row_sample.h"
 #include "refine/reachability/forest_shortcut.h"
 #include "refine/reachability/group_shortcut.h"
 
@@ -27,7 +26,7 @@ constexpr std::uint64_t kBackoffFactor = 32;
 std::uint64_t estimate_row_cost(const RefineContext& context) {
   constexpr std::uint64_t kPatchesPerRuleSetRow = 6;
   const std::uint64_t patch_count = context.input.get_patches_per_chunk() >> context.shard.chunk_bits;
-  return patch_count <= 2 * kPatchesPerRuleSetRow || has_shared_targets(context)
+  return patch_count <= 2 * kPatchesPerRuleSetRow || context.input.has_shared_targets()
              ? 1
              : patch_count / kPatchesPerRuleSetRow;
 }

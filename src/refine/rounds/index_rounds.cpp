@@ -162,13 +162,13 @@ class IndexRounds {
 }  // namespace
 
 Partition run_index_rounds(RoundSequence& rounds, absl::FunctionRef<Partition()> get_partition,
-                           std::vector<EdgeIndex>& indexes, bool has_shared_targets) {
+                           std::vector<EdgeIndex>& indexes) {
   const RefineContext& context = rounds.context;
   context.report_phase(Phase::kIndex);
   update_edge_indexes(context.shard, context.input, indexes);
   // The rounds of an input with random targets may never need an index, and its in-degrees differ little.
   std::optional<Subscriptions> subscriptions;
-  if (has_shared_targets) subscriptions = build_subscriptions(context, indexes);
+  if (context.input.has_shared_targets()) subscriptions = build_subscriptions(context, indexes);
   Partition members = get_partition();
   ChangePages changes = restore_changes(context, members);
   RankPartition partition(context, indexes, subscriptions ? &*subscriptions : nullptr, members);

@@ -11,8 +11,8 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 
 /// Collective. Runs all remaining rounds, commits them, and returns the stable partition. `get_partition` is
 /// collective, and returns the partition after the rounds so far. `indexes` may hold those of an earlier
-/// epoch. `has_shared_targets` is the result of that function.
+/// epoch.
 Partition run_index_rounds(RoundSequence& rounds, absl::FunctionRef<Partition()> get_partition,
-                           std::vector<EdgeIndex>& indexes, bool has_shared_targets);
+                           std::vector<EdgeIndex>& indexes);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -36,15 +36,14 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable, S
   RoundSequence rounds{context, recorder, count_reachable_states(context.shard, is_reachable)};
   const auto restore = [&] { return restore_partition(rounds, is_reachable); };
   if (rounds.is_stable()) return restore();
-  const bool is_compressible = structures.is_compressible();
-  if (!structures.allows_sweep_round()) return run_index_rounds(rounds, restore, indexes, is_compressible);
+  if (!structures.allows_sweep_round()) return run_index_rounds(rounds, restore, indexes);
 
   indexes.clear();
   Partition partition = run_sweep_rounds(rounds, structures, restore);
   structures.release_memory();
   if (rounds.is_stable()) return partition;
   return run_index_rounds(
-      rounds, [&] { return std::move(partition); }, indexes, is_compressible);
+      rounds, [&] { return std::move(partition); }, indexes);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE
