@@ -1,5 +1,7 @@
 #include "renumber/splitter_choice.h"
 
+#include <cmath>
+
 #include "net/wire_fields.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
@@ -44,20 +46,52 @@ Buffer<StateId> count_sample_targets(const Context& context, const PieceQueue& s
   return counts;
 }
 
-}  // namespace
-
-PieceQueue gather_sample(const Context& context, PieceQueue sample, QueueSpace& space) {
+/// Collective. Returns the samples of each `group_size` consecutive ranks on the first of those.
+PieceQueue gather_in_groups(const Context& context, PieceQueue sample, Rank group_size, QueueSpace& space) {
   const Shard& shard = context.shard;
   PieceQueue gathered(space);
   for (bool has_more = true; has_more;) {
     std::vector<Bytes> messages(shard.rank_count);
-    messages[0] = take_message(sample, get_message_bytes(context) / shard.rank_count);
+    messages[shard.rank / group_size * group_size] =
+        take_message(sample, get_message_bytes(context) / group_size);
     const Delivery<std::byte> delivery = shard.communicator.exchange_bytes(
         std::move(messages), /*word_count=*/0, {.summary = {sample.get_row_count() == 0 ? 0U : 1U}});
     for (const Bytes& message : delivery.messages) append_message(message, gathered);
     has_more = sum_summaries(delivery.summaries, 0) != 0;
   }
   return gathered;
+}
+
+/// Returns the rows at the ascending `indexes` of the sorted `sample`.
+PieceQueue select_sorted_rows(const Context& context, const PieceQueue& sample, const RowOrder& order,
+                              std::span<const std::uint64_t> indexes, QueueSpace& space) {
+  QueueBuilder builder(space);
+  std::uint64_t first_index = 0;
+  sort_queue(context, sample, order, [&](const RowSet& set, std::span<const std::uint32_t> rows) {
+    for (; !indexes.empty() && indexes[0] < first_index + rows.size(); indexes = indexes.subspan(1))
+      builder.append_row(set, rows[indexes[0] - first_index]);
+    first_index += rows.size();
+  });
+  return std::move(builder).take_queue();
+}
+
+}  // namespace
+
+PieceQueue gather_sample(const Context& context, PieceQueue sample, QueueSpace& space) {
+  return gather_in_groups(context, std::move(sample), context.shard.rank_count, space);
+}
+
+PieceQueue thin_sample(const Context& context, PieceQueue sample, const RowOrder& order,
+                       std::uint64_t spacing, QueueSpace& space) {
+  if (spacing == 1) return sample;
+  const auto group_size = static_cast<Rank>(std::sqrt(context.shard.rank_count));
+  const PieceQueue rows = gather_in_groups(context, std::move(sample), group_size, space);
+  Buffer<std::uint64_t> indexes;
+  // Equal offsets would give all groups rows at the same quantiles.
+  for (std::uint64_t index = mix_bits(context.shard.rank) % spacing; index < rows.get_row_count();
+       index += spacing)
+    indexes.push_back(index);
+  return select_sorted_rows(context, rows, order, indexes, space);
 }
 
 RowOrder fit_order(const Context& context, const PieceQueue& sample) {
@@ -69,14 +103,7 @@ RowOrder fit_order(const Context& context, const PieceQueue& sample) {
 
 PieceQueue select_bounds(const Context& context, const PieceQueue& sample, const RowOrder& order,
                          std::span<const std::uint64_t> indexes, QueueSpace& space) {
-  QueueBuilder builder(space);
-  std::uint64_t first_index = 0;
-  sort_queue(context, sample, order, [&](const RowSet& set, std::span<const std::uint32_t> rows) {
-    for (; !indexes.empty() && indexes[0] < first_index + rows.size(); indexes = indexes.subspan(1))
-      builder.append_row(set, rows[indexes[0] - first_index]);
-    first_index += rows.size();
-  });
-  PieceQueue unsent = std::move(builder).take_queue();
+  PieceQueue unsent = select_sorted_rows(context, sample, order, indexes, space);
   PieceQueue bounds(space);
   for (bool has_more = true; has_more;) {
     const Bytes message =

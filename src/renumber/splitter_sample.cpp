@@ -16,14 +16,18 @@ std::size_t count_rank_buckets(const Context& context, const PieceRange& input) 
                                  input.get_batch_count());
 }
 
-/// Returns the size of the sample of all ranks. Rank 0 sorts it alone, but the largest range of buckets
-/// delays all ranks, so few ranks take more than their minimum.
-std::uint64_t count_sample_rows(const Shard& shard, std::size_t rank_bucket_count) {
-  constexpr std::uint64_t kCheapRowCount = 1 << 16;
+/// Returns the size of the sample that rank 0 sorts.
+std::uint64_t count_gathered_rows(const Shard& shard, std::size_t rank_bucket_count) {
+  return shard.rank_count * std::max(kSampleRowsPerBucket * rank_bucket_count, kMinSampleRowsPerRank);
+}
+
+/// Returns how many rows are sampled for each that rank 0 gets. The largest range of buckets delays all
+/// ranks, but a sampled row costs as much as a shuffled one.
+std::uint64_t choose_thinning_factor(const Shard& shard, std::size_t rank_bucket_count) {
   constexpr std::uint64_t kMinSpacing = 512;
-  return std::max<std::uint64_t>(
-      shard.rank_count * std::max(kSampleRowsPerBucket * rank_bucket_count, kMinSampleRowsPerRank),
-      std::min<std::uint64_t>(kCheapRowCount, shard.shape.state_count / kMinSpacing));
+  constexpr std::uint64_t kMaxFactor = 8;
+  return std::clamp<std::uint64_t>(
+      shard.shape.state_count / kMinSpacing / count_gathered_rows(shard, rank_bucket_count), 1, kMaxFactor);
 }
 
 /// Returns the index of each splitter in a sorted sample of `sample_size` rows. The buckets of a rank are
@@ -56,7 +60,9 @@ SplitterSample::SplitterSample(const Context& context, const PieceRange& input)
     : context_(context),
       input_(input),
       rank_bucket_count_(count_rank_buckets(context, input)),
-      spacing_((context.shard.shape.state_count - 1) / count_sample_rows(context.shard, rank_bucket_count_) +
+      thinning_factor_(choose_thinning_factor(context.shard, rank_bucket_count_)),
+      spacing_((context.shard.shape.state_count - 1) /
+                   (thinning_factor_ * count_gathered_rows(context.shard, rank_bucket_count_)) +
                1),
       space_(context.shard, kSampleBudgetDivisor) {}
 
@@ -89,7 +95,9 @@ void SplitterSample::read_pieces(bool is_permuted) {
 
 Splitters SplitterSample::choose_splitters(const RowOrder& order) && {
   const Shard& shard = context_.shard;
-  const PieceQueue rows = gather_sample(context_, std::move(rows_).take_queue(), space_);
+  const PieceQueue rows = gather_sample(
+      context_, thin_sample(context_, std::move(rows_).take_queue(), order, thinning_factor_, space_),
+      space_);
   const Buffer<std::uint64_t> indexes =
       list_bound_indexes(shard.placement.get_shares(), rank_bucket_count_, rows.get_row_count());
   Splitters splitters{order, RowSet(shard.shape.symbol_count)};

@@ -31,6 +31,7 @@ class SplitterSample {
   const Context& context_;
   const PieceRange& input_;
   std::size_t rank_bucket_count_;
+  std::uint64_t thinning_factor_;
   std::uint64_t spacing_;
   QueueSpace space_;
   QueueBuilder rows_{space_};

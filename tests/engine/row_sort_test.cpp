@@ -74,6 +74,26 @@ TEST_P(RowSortTest, DerivesTheOrderAndTheBoundsOfOneSet) {
   });
 }
 
+TEST_P(RowSortTest, ThinnedSampleHasEachQuantileWithinOneRowForEachRank) {
+  constexpr std::uint64_t kSpacing = 100;
+  Buffer<std::uint32_t> positions(rows.get_row_count());
+  for (std::uint32_t position = 0; const std::uint32_t row : order.sort_rows(rows))
+    positions[row] = position++;
+  run_on_ranks([&](const Context& context, const PieceQueue& sample, QueueSpace& space) {
+    QueueBuilder builder(space);
+    for (std::size_t row = context.shard.rank; row < rows.get_row_count(); row += kRankCount)
+      builder.append_row(rows, row);
+    const PieceQueue thinned = gather_sample(
+        context, thin_sample(context, std::move(builder).take_queue(), order, kSpacing, space), space);
+    EXPECT_NEAR(thinned.get_row_count(), sample.get_row_count() / kSpacing, kRankCount);
+    std::uint64_t index = 0;
+    sort_queue(context, thinned, order, [&](const RowSet& set, std::span<const std::uint32_t> indexes) {
+      for (const std::uint32_t row : indexes)
+        EXPECT_NEAR(positions[set.states[row]], kSpacing * index++, kRankCount * kSpacing);
+    });
+  });
+}
+
 // Two levels of merges, one, and none; on disk, partly in memory, and in memory.
 INSTANTIATE_TEST_SUITE_P(, RowSortTest,
                          testing::Combine(testing::Values(128, 1000, 10'000),
