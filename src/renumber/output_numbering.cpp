@@ -39,7 +39,7 @@ void remove_numbered_states(const Shard& shard, const StateMapping& smallest_mem
 }  // namespace
 
 OutputNumbering::OutputNumbering(const Context& context, Buffer<StateId> user_states,
-                                 Buffer<StateId> state_map, DatasetWriter& state_map_writer)
+                                 Buffer<StateId> state_map)
     : shard_(context.shard), slots_(shard_, state_map), numbers_(shard_, context.batch_state_count) {
   const std::size_t max_count = std::size_t{shard_.placement.get_max_owned_count()} << shard_.chunk_bits;
   // `numbers_` first has the smallest member of each output state.
@@ -60,18 +60,20 @@ OutputNumbering::OutputNumbering(const Context& context, Buffer<StateId> user_st
 
   numbers_.map_states(state_map);
   user_state_map.lower_values(user_states, state_map, max_count);
-  state_map = user_state_map.copy_local_values();
-  dfamin::append_column(shard_, std::as_bytes(std::span(state_map)), sizeof(StateId), state_map_writer);
+  state_map = {};
+  user_state_map_ = user_state_map.copy_local_values();
 }
 
-void OutputNumbering::append_column(DatasetWriter& writer) const {
+void OutputNumbering::append_columns(DatasetWriter& state_map_writer, DatasetWriter& number_writer) {
+  append_column(shard_, std::move(user_state_map_).reinterpret_as<std::byte>(), sizeof(StateId),
+                state_map_writer);
   for (const Chunk& chunk : shard_.chunks) {
     const auto [first_state, count] = slots_.get_output_range(chunk);
     if (count == 0) continue;
-    writer.add_piece(first_state, count,
-                     encode_records(numbers_.select_chunk(chunk).first(count), RecordCoding::kStable));
+    number_writer.add_piece(first_state, count,
+                            encode_records(numbers_.select_chunk(chunk).first(count), RecordCoding::kStable));
   }
-  writer.flush_segment();
+  number_writer.flush_segment();
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

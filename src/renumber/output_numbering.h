@@ -9,10 +9,8 @@ namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber {
 /// numbering. An exchange must precede the destructor.
 class OutputNumbering {
  public:
-  /// Collective. `user_states` and the internal `state_map` are by LocalIndex. Starts to store the user's
-  /// state map with `state_map_writer`.
-  OutputNumbering(const Context& context, Buffer<StateId> user_states, Buffer<StateId> state_map,
-                  DatasetWriter& state_map_writer);
+  /// Collective. `user_states` and the internal `state_map` are by LocalIndex.
+  OutputNumbering(const Context& context, Buffer<StateId> user_states, Buffer<StateId> state_map);
 
   /// Replaces each of the internal `output_states` by its number. Not collective.
   void map_states(std::span<StateId> output_states) const {
@@ -20,13 +18,15 @@ class OutputNumbering {
     numbers_.map_states(output_states);
   }
 
-  /// Starts to store this rank's numbers, with a piece for each range of OutputSlots.
-  void append_column(DatasetWriter& writer) const;
+  /// Starts to store this rank's share of the user's state map, and that of the numbers with a piece for each
+  /// range of OutputSlots. Called once.
+  void append_columns(DatasetWriter& state_map_writer, DatasetWriter& number_writer);
 
  private:
   const Shard& shard_;
   OutputSlots slots_;
-  StateMapping numbers_;  ///< By slot.
+  StateMapping numbers_;            ///< By slot.
+  Buffer<StateId> user_state_map_;  ///< By LocalIndex.
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

@@ -43,41 +43,42 @@ Buffer<StateId> allocate_positions(const Shard& shard, const OutputWindows& wind
 /// which they compress. A task writes many times the bytes that it reads, so stealing it pays.
 class OutputTranslator {
  public:
-  /// Collective.
-  OutputTranslator(const Context& context, const Shape& shape, const OutputNumbering& numbering)
-      : context_(context), shape_(shape), numbering_(numbering), windows_(choose_windows(shard_, shape)) {}
-
-  /// Collective. Starts to store the rows of all ranks' `pieces`, and returns the shape of the output. The
-  /// `pieces` of a rank must be adjacent: rows of distant ones take a third more bytes.
-  Shape store_output(std::span<const PieceLocation> pieces) {
-    Shape shape = shape_;
-    Buffer<StateId> states{to_id(shape_.start_state)};
-    for (const PieceLocation& piece : pieces) states.append(list_states(piece.first_state, piece.row_count));
-    numbering_.map_states(states);
-    shape.start_state = states[0];
-    if (std::ranges::max(states) >= shape_.state_count)
+  /// Collective. The `pieces` of a rank must be adjacent: rows of distant ones take a third more bytes.
+  OutputTranslator(const Context& context, const Shape& shape, const OutputNumbering& numbering,
+                   std::span<const PieceLocation> pieces)
+      : context_(context), shape_(shape), numbering_(numbering), windows_(choose_windows(shard_, shape)) {
+    for (const PieceLocation& piece : pieces) states_.append(list_states(piece.first_state, piece.row_count));
+    states_.push_back(to_id(shape_.start_state));
+    numbering_.map_states(states_);
+    shape_.start_state = states_.back();
+    if (std::ranges::max(states_) >= shape_.state_count)
       throw CorruptDataError("an internal output state has no number in the user's numbering");
+    tasks_ = make_tasks(pieces, states_);
+  }
 
+  /// In the user's numbering.
+  const Shape& get_shape() const { return shape_; }
+  DatasetWriter& get_writer() { return writer_; }
+
+  /// Collective. Starts to store the rows of all ranks' pieces. Called once.
+  void write_rows() {
     const auto decode_piece = [&](const PieceTask& task, std::size_t index, ByteSpan encoded,
                                   PackedRows& rows) {
       const PieceLocation& location = task.pieces[index].location;
       rows = codec_.decode_piece({location.first_state, location.row_count, {.bytes = encoded}}).rows;
     };
-    const std::size_t batch_count = states.size() / context_.batch_row_count + 1;
+    const std::size_t batch_count = states_.size() / context_.batch_row_count + 1;
     std::size_t batch = 0;
     const auto process_batch = [&](std::span<const PieceTask> tasks) {
       shard_.report_step({"restoring rows", std::min(batch++, batch_count), batch_count});
       translate_tasks(tasks);
     };
-    run_piece_tasks(shard_, make_tasks(pieces, std::span(states).subspan(1)),
+    run_piece_tasks(shard_, std::move(tasks_),
                     {.decode_piece = decode_piece,
                      .process_batch = process_batch,
                      .max_batch_patch_count = context_.batch_state_count,
                      .min_batch_count = batch_count});
-    return shape;
   }
-
-  DatasetWriter& get_writer() { return writer_; }
 
  private:
   /// A task has the user's number of each of its states, and its first position in each window.
@@ -161,7 +162,11 @@ class OutputTranslator {
   OutputWindows windows_;
   RowSetCodec codec_{shape_, shard_.profile.compresses_segments, windows_.get_count()};
   DatasetWriter writer_{shard_.store, Retention::kResult};
+  // The columns of `tasks_` refer to these two.
+  Buffer<StateId>
+      states_;  ///< The user's number of each state of the pieces, and then that of the start state.
   std::deque<Buffer<StateId>> task_positions_;
+  std::vector<PieceTask> tasks_;
 };
 
 }  // namespace
@@ -181,13 +186,15 @@ UserResult store_user_result(const Context& context, const Dataset& user_states,
   for (const std::vector<PieceLocation>& column : column_pieces) require_chunk_coverage(shard, column);
   std::vector<Bytes> columns = read_located_columns(shard, column_pieces, sizeof(StateId));
 
+  OutputNumbering numbering(context, std::move(columns[0]).reinterpret_as<StateId>(),
+                            std::move(columns[1]).reinterpret_as<StateId>());
+  OutputTranslator translator(context, internal_output.shape, numbering, pieces[0]);
+  // The writes follow the exchanges, which they would delay.
   DatasetWriter state_map_writer(shard.store, Retention::kResult);
-  const OutputNumbering numbering(context, std::move(columns[0]).reinterpret_as<StateId>(),
-                                  std::move(columns[1]).reinterpret_as<StateId>(), state_map_writer);
-  OutputTranslator translator(context, internal_output.shape, numbering);
   DatasetWriter permutation_writer(internal_store, Retention::kResult);
-  numbering.append_column(permutation_writer);
-  UserResult result{{translator.store_output(pieces[0])}};
+  numbering.append_columns(state_map_writer, permutation_writer);
+  translator.write_rows();
+  UserResult result{{translator.get_shape()}};
   collect_segments(shard, std::array{&translator.get_writer(), &state_map_writer, &permutation_writer},
                    std::array{&result.output.rows, &result.state_map, &result.user_output_states});
   return result;
