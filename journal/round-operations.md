@@ -16,7 +16,7 @@ Operations of the named step in a whole job, before and after. No change but the
 | parent sources are announced | 8, 4 | 4, 2 | |
 | all, with the plain round after a wide hash | 177, 137 | 123, 101 | |
 
-The first two changes also ran on real machines: B with 500 million states on 100 of them, once before and once after. The machines differed, so only the counts compare.
+The first two changes, and the plain round, also ran on real machines: B with 500 million states on 100 of them, once before and once after. The machines differed, so only the counts compare.
 The rounds had 164 operations before and 129 after, in 17 and 16 rounds. The first four path hashes had 38 and 28.
 
 - **Announcements.** An exchange can carry bytes from each rank to all, beside the summaries. The votes and the counts of the chunks were a message to each rank before.
@@ -29,7 +29,7 @@ Nanoseconds a state for the votes of a job, on 4 ranks.
 | chunks that vote | B, 40 million | B, 25 million | `product` | `ids` | lanes |
 | --- | ---: | ---: | ---: | ---: | --- |
 | all | 48 | 30 | 17 | 65 | |
-| about 64 | 8 | 6 | 7 | 15 | the same in all 19 hashes |
+| about 64 | 8 | 6 | 7 | 15 | the same in all 20 hashes |
 | about 16 | 5 | 4 | 6 | 7 | one differs, at no further round |
 
 We took 256, which is a 240th of the chunks of the main job. A uniform sample was rejected on paper: it would miss a chunk that holds most of the voters.
@@ -51,7 +51,7 @@ at 25 to 40 million. The second set ran with the shorter splits and hashes.
 
 **Wrong guess:** the first hash in round 3 looked like a gain of 8% until the large inputs ran. One input moves by a third with any such change: the plain round takes `product` at 40 million states from 24 rounds
 to 31, because two hashes then count as failures and a pause follows. That round stays for its bytes: 49 to 45 a state in the large inputs.
-Up to four lanes from the first hash on, each for a 32nd of the votes, saved two rounds on one of five inputs, and cost the others 3 to 18% more processor time.
+Up to four lanes from the first hash on, each for a 32nd of the votes, saved two rounds on one of five inputs, and cost the others 3 to 17% more processor time.
 
 ## Not built
 | idea | why not |
