@@ -29,6 +29,12 @@ class LookupPlan {
     }
   }
 
+  /// Returns get_requested_keys and get_request_indexes of a plan for `keys`.
+  static std::pair<Buffer<StateId>, Buffer<std::uint32_t>> deduplicate_keys(std::span<const StateId> keys) {
+    LookupPlan plan(/*rank_count=*/0, keys);
+    return {std::move(plan.keys_), std::move(plan.request_indexes_)};
+  }
+
   /// The key of each request, ascending.
   std::span<const StateId> get_requested_keys() const { return keys_; }
 

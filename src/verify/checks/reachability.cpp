@@ -148,7 +148,7 @@ Buffer<StateId> ReachabilityCheck::map_targets(std::span<const InputPiece> piece
                        std::span(source_depths).subspan(targets.size(), piece.rows.patch_targets.size()));
     targets.append(piece.rows.patch_targets);
   }
-  return lookup_->fetch_values(targets, source_depths);
+  return lookup_->consume_states(std::move(targets), std::move(source_depths));
 }
 
 void ReachabilityCheck::check_all_proved() const {

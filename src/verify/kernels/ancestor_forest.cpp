@@ -3,6 +3,14 @@
 #include "shard/gather.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
+namespace {
+
+/// A child reads its parent's source of its own birth round, and no later record.
+RuleMask select_inherited_rules(const RuleIndex& rules, const AncestorNode& child, RuleMask parent_rules) {
+  return parent_rules & rules.select_rules_until(child.birth - 1);
+}
+
+}  // namespace
 
 void AncestorForest::resize_arrays(std::size_t node_count, std::size_t record_count) {
   if (node_count >= kHasDistance) throw_narrowing_error(node_count, kHasDistance - 1);
@@ -104,9 +112,8 @@ void AncestorForest::inherit_rules(const RuleIndex& rules, std::uint32_t first, 
     while (count != 0) {
       for (const Search search : std::span(searches.data(), std::exchange(count, 0))) {
         const AncestorNode& child = nodes[search.ancestor];
-        // A child reads its parent's source of its own birth round, and no later record.
-        const RuleMask inherited = access_rules(child.parent_index).load(std::memory_order_relaxed) &
-                                   rules.select_rules_until(child.birth - 1);
+        const RuleMask inherited = select_inherited_rules(
+            rules, child, access_rules(child.parent_index).load(std::memory_order_relaxed));
         const std::atomic_ref own = access_rules(search.origin);
         own.store(own.load(std::memory_order_relaxed) | inherited, std::memory_order_relaxed);
         searches[count] = {search.origin, child.parent_index};
@@ -114,6 +121,12 @@ void AncestorForest::inherit_rules(const RuleIndex& rules, std::uint32_t first, 
       }
     }
   }
+}
+
+void AncestorForest::inherit_rules_backwards(const RuleIndex& rules) {
+  RuleMask* masks = record_rules.data();
+  for (std::size_t index = record_rules.size(); index-- > 0;)
+    masks[index] |= select_inherited_rules(rules, nodes[index], masks[nodes[index].parent_index]);
 }
 
 void AncestorForest::add_marks(const RuleIndex& rules, std::span<const RoundRange> ranges,

@@ -46,6 +46,9 @@ struct AncestorForest {
   void find_own_rules(std::uint32_t first, std::uint32_t end);
   void inherit_rules(const RuleIndex& rules, std::uint32_t first, std::uint32_t end);
 
+  /// Like inherit_rules for all nodes, but in one pass. Requires that no parent precedes its child.
+  void inherit_rules_backwards(const RuleIndex& rules);
+
   /// Turns `indexes` of nodes into their handles. Each has an element of `ranges`.
   void add_marks(const RuleIndex& rules, std::span<const RoundRange> ranges,
                  std::span<NodeHandle> indexes) const;

@@ -64,18 +64,17 @@ Buffer<Record> copy_records(const LocalCertificate& certificate, std::span<const
   return records;
 }
 
-/// Returns each of `states` once, in ascending order, with the union of its `ranges`. Replaces each of
-/// `states` by `first_index` plus its index in the result.
-AncestorRequest merge_duplicates(std::span<StateId> states, std::span<const RoundRange> ranges,
-                                 std::uint32_t first_index) {
-  const LookupPlan plan = list_distinct_states(states);
-  const std::span<const std::uint32_t> distinct_indexes = plan.get_request_indexes();
-  AncestorRequest merged{Buffer<StateId>(plan.get_requested_keys())};
-  merged.ranges.assign(merged.states.size(), {});
-  for (std::size_t index = 0; index < states.size(); ++index) {
-    merged.ranges[distinct_indexes[index]].include_range(ranges[index]);
-    states[index] = first_index + distinct_indexes[index];
-  }
+/// Returns each of `states` once, in ascending order, with the union of its `ranges`. Calls
+/// `visit(position, index)` with the index of each of `states` in the result.
+AncestorRequest merge_duplicates(std::span<const StateId> states, std::span<const RoundRange> ranges, auto visit) {
+  DistinctStates distinct(states);
+  AncestorRequest merged;
+  merged.ranges.assign(distinct.get_count(), {});
+  distinct.take_indexes([=, merged_ranges = merged.ranges.data()](std::size_t position, std::uint32_t index) {
+    merged_ranges[index].include_range(ranges[position]);
+    visit(position, index);
+  });
+  merged.states = distinct.take_states();
   return merged;
 }
 
@@ -175,8 +174,9 @@ Ancestry::ParentLevel Ancestry::fetch_level(const AncestorRequest& request, Ance
 ForestSelection Ancestry::select_states(AncestorRequest request) const {
   ForestSelection selection{shared_forest_};
   if (!shared_forest_) {
-    AncestorRequest merged = merge_duplicates(request.states, request.ranges, 0);
-    const std::uint32_t selected_count = narrow_cast(merged.states.size());
+    AncestorRequest merged = merge_duplicates(
+        request.states, request.ranges,
+        [states = request.states.data()](std::size_t position, std::uint32_t index) { states[position] = index; });
     AncestorForest forest;
     // Usually enough for all levels.
     forest.resize_arrays(std::min<std::size_t>(merged.states.size() * 7 / 4, kHasDistance - 1),
@@ -185,9 +185,11 @@ ForestSelection Ancestry::select_states(AncestorRequest request) const {
     ParentLevel level = fetch_level(std::exchange(merged, {}), forest);
     for (std::uint32_t distance = 1; !level.children.empty(); ++distance) {
       if (distance > kMaxLineageDepth) reject_depth();
-      merged = merge_duplicates(level.request.states, level.request.ranges, narrow_cast(forest.nodes.size()));
-      for (std::size_t index = 0; index < level.children.size(); ++index)
-        forest.nodes[level.children[index]].parent_index = narrow_cast(level.request.states[index]);
+      const std::uint32_t first_index = narrow_cast(forest.nodes.size());
+      merged = merge_duplicates(level.request.states, level.request.ranges,
+                                [=, nodes = forest.nodes.data(), children = level.children.data()](std::size_t position, std::uint32_t index) {
+                                  nodes[children[position]].parent_index = first_index + index;
+                                });
       level.request = {};
       ParentLevel next_level = fetch_level(std::exchange(merged, {}), forest);
       for (const std::uint32_t index : level.children)
@@ -198,7 +200,7 @@ ForestSelection Ancestry::select_states(AncestorRequest request) const {
     forest.append_padding();
     forest.record_rules.resize(rules_.is_empty() ? 0 : node_count);
     forest.find_own_rules(0, node_count);
-    forest.inherit_rules(rules_, 0, selected_count);
+    forest.inherit_rules_backwards(rules_);
     selection.forest = std::make_shared<AncestorForest>(std::move(forest));
   }
   selection.handles = convert_to_indexes(std::move(request.states));

@@ -5,7 +5,6 @@
 #include "base/trailing_bytes.h"
 #include "base/varint.h"
 #include "shard/distributed_array.h"
-#include "verify/failure_propagation.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 namespace {
@@ -58,6 +57,11 @@ std::pair<Envelope, Message> read_message(ByteSpan bytes) {
   return {envelope, std::move(message)};
 }
 
+CheckedLookup::ColumnReaders make_readers(const Message& message) {
+  const auto& [first, second, third] = message;
+  return {ByteReader(first.bytes), ByteReader(second.bytes), ByteReader(third.bytes)};
+}
+
 }  // namespace
 
 Buffer<std::uint32_t> find_local_indexes(std::span<const Chunk> ranges, std::span<const StateId> states) {
@@ -78,17 +82,6 @@ Buffer<std::uint32_t> find_local_indexes(std::span<const Chunk> ranges, std::spa
   return indexes;
 }
 
-LookupPlan list_distinct_states(std::span<const StateId> states) {
-  LookupPlan plan(/*rank_count=*/1, states, [](StateId /*state*/) { return StateLocation{}; });
-  const std::span<const StateId> keys = plan.get_requested_keys();
-  const std::span<const std::uint32_t> requests = plan.get_request_indexes();
-  for (std::size_t index = 0; index < states.size(); ++index) {
-    if (requests[index] >= keys.size() || keys[requests[index]] != states[index])
-      fail_check("a lookup has no request for state {}", states[index]);
-  }
-  return plan;
-}
-
 CheckedLookup::CheckedLookup(const Shard& shard, std::function<OwnerRange(StateId)> find_owner,
                              std::span<const Chunk> ranges, Answer answer)
     : shard_(shard),
@@ -97,18 +90,14 @@ CheckedLookup::CheckedLookup(const Shard& shard, std::function<OwnerRange(StateI
       answer_(std::move(answer)),
       service_(shard.communicator, std::bind_front(&CheckedLookup::answer_message, this)) {}
 
-Message CheckedLookup::answer_request(Message request) const {
+Bytes CheckedLookup::answer_message(ByteSpan encoded) const {
+  auto [envelope, request] = read_message(encoded);
+  const std::uint64_t request_hash = envelope.is_encoded ? hash_message(request) : 0;
   const auto states = std::move(request[0].bytes).reinterpret_as<StateId>();
   const auto arguments = std::move(request[1].bytes).reinterpret_as<SearchDepth>();
   if (!arguments.empty() && arguments.size() != states.size())
     throw CorruptDataError("a lookup has another number of arguments than of states");
-  return answer_(find_local_indexes(ranges_, states), arguments);
-}
-
-Bytes CheckedLookup::answer_message(ByteSpan encoded) const {
-  auto [envelope, request] = read_message(encoded);
-  const std::uint64_t request_hash = envelope.is_encoded ? hash_message(request) : 0;
-  Message reply = answer_request(std::move(request));
+  Message reply = answer_(find_local_indexes(ranges_, states), arguments);
   if (envelope.is_encoded) envelope.hash = hash_message(reply, request_hash);
   return write_message(envelope, std::move(reply));
 }
@@ -127,6 +116,7 @@ void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<con
       step = is_inside ? 2 * step : 1;
     }
     runs.emplace_back(owner, states.subspan(first, end - first));
+    if (owner == shard_.rank) continue;
     messages[owner][0].bytes.append(std::as_bytes(runs.back().second));
     if (!arguments.empty())
       messages[owner][1].bytes.append(std::as_bytes(arguments.subspan(first, end - first)));
@@ -135,14 +125,13 @@ void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<con
   std::vector<Bytes> encoded(messages.size());
   std::vector<std::optional<std::uint64_t>> request_hashes(messages.size());
   for (Rank rank = 0; rank < messages.size(); ++rank) {
-    if (messages[rank][0].bytes.empty() || rank == shard_.rank) continue;
+    if (messages[rank][0].bytes.empty()) continue;
     if (!shares_arrays(shard_)) request_hashes[rank] = hash_message(messages[rank]);
     encoded[rank] = write_message({request_hashes[rank].has_value()}, std::move(messages[rank]));
   }
   std::optional<std::vector<Bytes>> replies = service_.try_call_ranks(std::move(encoded));
   if (!replies) fail_after_other_rank();
   encoded = std::move(*replies);
-  if (Message& own = messages[shard_.rank]; !own[0].bytes.empty()) own = answer_request(std::move(own));
 
   std::vector<ColumnReaders> readers;
   for (Rank rank = 0; rank < messages.size(); ++rank) {
@@ -151,10 +140,19 @@ void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<con
       std::tie(envelope, messages[rank]) = read_message(std::exchange(encoded[rank], {}));
     if (request_hashes[rank] && envelope.hash != hash_message(messages[rank], *request_hashes[rank]))
       fail_check("a lookup returned other values than the owners of its states sent");
-    const auto& [first, second, third] = messages[rank];
-    readers.push_back({ByteReader(first.bytes), ByteReader(second.bytes), ByteReader(third.bytes)});
+    readers.push_back(make_readers(messages[rank]));
   }
-  for (const auto& [owner, run] : runs) read_replies(run, readers[owner]);
+  for (const auto& [owner, run] : runs) {
+    if (owner != shard_.rank) {
+      read_replies(run, readers[owner]);
+      continue;
+    }
+    // The reply for one run stays in the cache.
+    const Message reply = answer_(find_local_indexes(ranges_, run),
+                                  arguments.empty() ? arguments : arguments.subspan(run.data() - states.data(), run.size()));
+    readers[owner] = make_readers(reply);
+    read_replies(run, readers[owner]);
+  }
 }
 
 ColumnLookup::ColumnLookup(const Shard& shard, std::span<const StateId> values, Observer observe)
@@ -187,24 +185,42 @@ Buffer<StateId> ColumnLookup::fetch_values(std::span<const StateId> states,
                                            std::span<const SearchDepth> arguments) const {
   if (Buffer<std::uint32_t> storage; is_shared_)
     return read_values(view_as_indexes(states, storage), arguments);
-  const LookupPlan plan = list_distinct_states(states);
-  const std::span<const std::uint32_t> requests = plan.get_request_indexes();
-  Buffer<SearchDepth> minimums(arguments.empty() ? 0 : plan.get_requested_keys().size(),
-                               std::numeric_limits<SearchDepth>::max());
-  for (std::size_t index = 0; index < arguments.size(); ++index)
-    minimums[requests[index]] = std::min(minimums[requests[index]], arguments[index]);
+  return fetch_remote_values(make_request(states, arguments));
+}
 
-  Bytes replies;
-  replies.reserve(plan.get_requested_keys().size_bytes());
-  lookup_.fetch_replies(plan.get_requested_keys(), minimums,
+Buffer<StateId> ColumnLookup::consume_states(Buffer<StateId> states, Buffer<SearchDepth> arguments) const {
+  if (is_shared_) return fetch_values(states, arguments);
+  Request request = make_request(states, arguments);
+  states = {};
+  arguments = {};
+  return fetch_remote_values(std::move(request));
+}
+
+ColumnLookup::Request ColumnLookup::make_request(std::span<const StateId> states,
+                                                 std::span<const SearchDepth> arguments) {
+  DistinctStates distinct(states);
+  Request request;
+  request.minimums.assign(arguments.empty() ? 0 : distinct.get_count(), std::numeric_limits<SearchDepth>::max());
+  request.indexes = distinct.take_indexes([=, minimums = request.minimums.data()](std::size_t position, std::uint32_t index) {
+    if (!arguments.empty()) minimums[index] = std::min(minimums[index], arguments[position]);
+  });
+  request.distinct_states = distinct.take_states();
+  return request;
+}
+
+Buffer<StateId> ColumnLookup::fetch_remote_values(Request request) const {
+  // Each value replaces its state, and then the indexes of that, to touch no further memory.
+  StateId* const distinct_values = request.distinct_states.data();
+  lookup_.fetch_replies(request.distinct_states, request.minimums,
                         [&](std::span<const StateId> run, CheckedLookup::ColumnReaders& readers) {
-                          replies.append(readers[0].read_bytes(run.size_bytes()));
+                          std::ranges::copy(readers[0].read_bytes(run.size_bytes()),
+                                            reinterpret_cast<std::byte*>(distinct_values + (run.data() - distinct_values)));
                         });
-  minimums = {};
-  const auto distinct_values = std::move(replies).reinterpret_as<StateId>();
-  Buffer<StateId> values(states.size());
-  for (std::size_t index = 0; index < values.size(); ++index)
-    values[index] = distinct_values[requests[index]];
+  const std::size_t count = request.indexes.size();
+  const std::uint32_t* indexes = request.indexes.data();
+  Buffer<StateId> values =
+      kWordsPerId == 1 ? std::move(request.indexes).reinterpret_as<StateId>() : Buffer<StateId>(count);
+  for (std::size_t position = 0; position < count; ++position) values[position] = distinct_values[indexes[position]];
   return values;
 }
 

@@ -6,11 +6,41 @@
 #include "collective/rank_service.h"
 #include "shard/lookup_plan.h"
 #include "shard/shard.h"
+#include "verify/failure_propagation.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-/// Returns a plan with the distinct `states` in ascending order, and the index of each of `states` in those.
-LookupPlan list_distinct_states(std::span<const StateId> states);
+/// The distinct elements of a list of states.
+class DistinctStates {
+ public:
+  /// `list` must stay unchanged until take_indexes has visited it.
+  explicit DistinctStates(std::span<const StateId> list) : list_(list) {
+    std::tie(states_, indexes_) = LookupPlan::deduplicate_keys(list);
+  }
+
+  std::size_t get_count() const { return states_.size(); }
+
+  /// Returns the index of each element of the list among the distinct ones. Checks each, and then calls
+  /// `visit(position_in_list, index)`, which may overwrite that element.
+  Buffer<std::uint32_t> take_indexes(auto visit) {
+    const std::span<const StateId> states = states_;
+    const std::uint32_t* indexes = indexes_.data();
+    for (std::size_t position = 0; const StateId state : list_) {
+      const std::uint32_t index = indexes[position];
+      if (index >= states.size() || states[index] != state) fail_check("a lookup has no request for state {}", state);
+      visit(position++, index);
+    }
+    return std::move(indexes_);
+  }
+
+  /// Follows take_indexes. They ascend.
+  Buffer<StateId> take_states() { return std::move(states_); }
+
+ private:
+  std::span<const StateId> list_;
+  Buffer<StateId> states_;
+  Buffer<std::uint32_t> indexes_;
+};
 
 /// Returns the index of each of the ascending `states`. Throws CorruptDataError unless all are in `ranges`.
 Buffer<std::uint32_t> find_local_indexes(std::span<const Chunk> ranges, std::span<const StateId> states);
@@ -51,12 +81,11 @@ class CheckedLookup {
                 std::span<const Chunk> ranges, Answer answer);
 
   /// Passes the distinct, ascending `states` to `read_replies` in order. `arguments` is empty, or has one
-  /// for each state.
+  /// for each state. `read_replies` may overwrite the states that it gets.
   void fetch_replies(std::span<const StateId> states, std::span<const SearchDepth> arguments,
                      ReplyReader read_replies) const;
 
  private:
-  Message answer_request(Message request) const;
   Bytes answer_message(ByteSpan encoded) const;
 
   const Shard& shard_;
@@ -81,7 +110,18 @@ class ColumnLookup {
   Buffer<StateId> fetch_values(std::span<const StateId> states,
                                std::span<const SearchDepth> arguments = {}) const;
 
+  /// The same, but frees both lists before it waits for other ranks.
+  Buffer<StateId> consume_states(Buffer<StateId> states, Buffer<SearchDepth> arguments) const;
+
  private:
+  struct Request {
+    Buffer<StateId> distinct_states;
+    Buffer<SearchDepth> minimums;   ///< Of the arguments of each.
+    Buffer<std::uint32_t> indexes;  ///< Of each original state among those.
+  };
+
+  static Request make_request(std::span<const StateId> states, std::span<const SearchDepth> arguments);
+  Buffer<StateId> fetch_remote_values(Request request) const;
   Buffer<StateId> read_values(std::span<const std::uint32_t> indexes,
                               std::span<const SearchDepth> arguments) const;
 

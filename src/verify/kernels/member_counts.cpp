@@ -29,12 +29,12 @@ Buffer<StateId> list_distant_members(const Context& context, std::span<const Chu
 }
 
 Outbox<MemberCount> count_members(const Context& context, std::span<const StateId> output_states) {
-  const LookupPlan plan = list_distinct_states(output_states);
-  Buffer<LocalCount> counts(plan.get_requested_keys().size(), 0);
-  for (const std::uint32_t request : plan.get_request_indexes()) ++counts[request];
+  DistinctStates distinct(output_states);
+  Buffer<LocalCount> counts(distinct.get_count(), 0);
+  distinct.take_indexes([&](std::size_t /*position*/, std::uint32_t index) { ++counts[index]; });
   Outbox<MemberCount> outbox(context.shard.rank_count);
   OwnerCursor owners(context.layout);
-  for (const LocalCount* count = counts.data(); const StateId state : plan.get_requested_keys())
+  for (const LocalCount* count = counts.data(); const StateId state : distinct.take_states())
     outbox[owners.find_owner(state)].push_back({state, *count++});
   return outbox;
 }
