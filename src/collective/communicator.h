@@ -87,8 +87,8 @@ class Communicator {
   virtual std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) = 0;
 
   /// While the result exists, some thread is about to call call_ranks, once or repeatedly. The other calls of
-  /// this node then wait for its next call, to share their messages with it. The wait is bounded by the cost
-  /// of those messages, so an announcement affects only the speed.
+  /// this node then wait for its next call, to share their messages with it. The wait is bounded, so an
+  /// announcement affects only the speed.
   virtual CallAnnouncement announce_calls() { return nullptr; }
 };
 

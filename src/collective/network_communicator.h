@@ -33,9 +33,9 @@ struct RoutingOptions {
   std::optional<std::size_t>
       scatter_threshold;                 ///< Broadcasts of this size or more scatter, then all-gather.
   std::optional<std::uint32_t> fan_out;  ///< Of the tree; at least 1.
-  /// How long a one-sided call may wait for others, for each node that gets a small request. It is about the
-  /// processor time of a request and a reply on both nodes.
-  std::chrono::microseconds call_delay_per_node{1000};
+  /// How long a one-sided call may wait for announced ones, for each node that gets a small request. The node
+  /// mostly computes those meanwhile, so this is a few times the processor time of a request and its reply.
+  std::chrono::microseconds call_delay_per_node{3000};
 };
 
 struct GroupProgress {
