@@ -35,6 +35,27 @@ TEST(HotParentsTest, AcceptsACorrectProofAlsoAfterEachSave) {
   EXPECT_EQ(StoredProof(proof).get_verdict({.rank_count = 40}), kAccepted);
 }
 
+// The chains are a small part of their groups, so the many splits of each first state are not hot. They reach
+// its owner through other ranks.
+TEST(HotParentsTest, ChecksTheManySplitsOfAColdParent) {
+  constexpr StateId kPaddedCount = 8192;
+  Automaton input = make_chains();
+  std::vector<Lineage> lineage = make_chain_lineage();
+  input.rows.get_row(kStateCount - 1)[1] = kStateCount;
+  for (StateId state = kStateCount; state < kPaddedCount; ++state) {
+    input.rows.labels.push_back(state);
+    input.rows.targets.append(std::array<StateId, 2>{std::min(state + 1, kPaddedCount - 1), state});
+    lineage.push_back({0, 0});
+  }
+  input.shape.state_count = kPaddedCount;
+  const auto get_verdict = [&] {
+    return StoredProof(claim_minimal(input, lineage), /*is_remote=*/true).get_verdict({.rank_count = 3});
+  };
+  EXPECT_EQ(get_verdict(), kAccepted);
+  ++lineage[kStateCount / 2].birth_round;
+  EXPECT_THAT(get_verdict(), HasSubstr("minimality is not proved"));
+}
+
 TEST(HotParentsTest, AcceptsRules) {
   for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kPathHash})
     expect_verdict(build_proof(make_chains(), {{kChainLength / 2, rule}}), kAccepted);
