@@ -1,5 +1,5 @@
-// A message costs about as much as 16 KiB, and a lookup sends a small one to every node. So the calls that the
-// threads of a node make at about the same time share their messages. See journal/lookup-messages.md.
+// A message costs about as much as 16 KiB, and a lookup sends a small one to every node. So the calls that
+// the threads of a node make at about the same time share their messages. See journal/lookup-messages.md.
 #pragma once
 
 #include <condition_variable>

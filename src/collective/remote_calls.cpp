@@ -1,6 +1,6 @@
 // A message is the epoch and a sized request for each call of a bundle, and is answered by a sized reply for
-// each. A request is the service and a sized request for each rank of the node. A reply is an Outcome, followed
-// by a sized reply for each rank or by the message of an error.
+// each. A request is the service and a sized request for each rank of the node. A reply is an Outcome,
+// followed by a sized reply for each rank or by the message of an error.
 #include "collective/remote_calls.h"
 
 #include <thread>
@@ -97,11 +97,12 @@ void RemoteCalls::transmit_calls(const Calls& calls) {
   for (auto& [distance, shared_calls] : node_calls) {
     const NodeId node = transport_.get_node_id() + distance;
     Bytes message(std::as_bytes(std::span(&epoch_, 1)));
-    for (const std::shared_ptr<Call>& call : shared_calls) append_sized_bytes(message, call->requests.at(node));
+    for (const std::shared_ptr<Call>& call : shared_calls)
+      append_sized_bytes(message, call->requests.at(node));
     bytes_sent_ += message.size();
-    transport_.call_method(
-        node, Lane::kCollective, kRankCallMethod, std::move(message), kCallTimeout,
-        std::bind_front(&RemoteCalls::finish_transmission, shared_from_this(), node, std::move(shared_calls)));
+    transport_.call_method(node, Lane::kCollective, kRankCallMethod, std::move(message), kCallTimeout,
+                           std::bind_front(&RemoteCalls::finish_transmission, shared_from_this(), node,
+                                           std::move(shared_calls)));
   }
 }
 
@@ -146,7 +147,8 @@ std::optional<std::vector<Bytes>> RemoteCalls::call_ranks(ServiceId service, std
   for (const auto& [node, rank_count] : members_) {
     const std::span node_replies(std::exchange(first, first + rank_count), rank_count);
     const auto reply = call->replies.extract(node);
-    if (reply && !parse_reply(*reply.mapped().message, reply.mapped().index, node_replies)) return std::nullopt;
+    if (reply && !parse_reply(*reply.mapped().message, reply.mapped().index, node_replies))
+      return std::nullopt;
   }
   return replies;
 }

@@ -95,8 +95,9 @@ void require_range_coverage(std::span<const Chunk> ranges, std::span<const Piece
 }
 
 PieceLists route_to_owners(const Shard& shard, std::span<const std::vector<PieceLocation>> lists) {
-  PieceLists owned_lists = route_pieces(
-      shard, lists, [&](std::size_t /*dataset*/, StateNumber state) { return find_piece_owner(shard, state); });
+  PieceLists owned_lists = route_pieces(shard, lists, [&](std::size_t /*dataset*/, StateNumber state) {
+    return find_piece_owner(shard, state);
+  });
   for (const std::vector<PieceLocation>& pieces : owned_lists) require_chunk_coverage(shard, pieces);
   return owned_lists;
 }

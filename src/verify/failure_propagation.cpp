@@ -39,8 +39,8 @@ class CheckedCommunicator : public Communicator {
     for (Rank rank = 0; rank < messages.size(); ++rank)
       balance_ += hash_message(messages[rank], get_rank(), rank);
     balance_ += get_rank_count() * hash_message(options.announcement, get_rank(), kNoRank);
-    Delivery<std::byte> delivery = inner_.exchange_bytes(std::move(messages), word_count,
-                                                         {.summary = summary, .announcement = options.announcement});
+    Delivery<std::byte> delivery = inner_.exchange_bytes(
+        std::move(messages), word_count, {.summary = summary, .announcement = options.announcement});
     if (std::ranges::any_of(delivery.summaries, [](const Summary& summary) { return summary.back() != 0; })) {
       throw PeerFailure();
     }

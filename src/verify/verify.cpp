@@ -61,7 +61,8 @@ LocalInput read_local_input(const Shard& shard, const VerificationTask& task, Ch
   const PieceLists locations = route_to_owners(shard, std::span(directories).first(input_dataset_count));
   directories.erase(directories.begin(), directories.begin() + input_dataset_count);
 
-  LocalInput input{.state_map = read_ids(shard, task, locations[0]), .output_directories = std::move(directories)};
+  LocalInput input{.state_map = read_ids(shard, task, locations[0]),
+                   .output_directories = std::move(directories)};
   if (reads_depths) input.search_depths = read_ids(shard, task, locations[1]);
   if (reads_rows) {
     for (const PieceLocation& location : locations.back()) input.pieces.push_back({location});
@@ -141,7 +142,8 @@ std::size_t choose_batch_bytes(const Context& context) {
 /// the totals of all ranks.
 Totals sweep_rows(const Context& context, LocalInput input, std::optional<DistinctKeys>& keys,
                   Buffer<VerifiedPiece>& verified) {
-  const OutputPieces output_pieces = locate_output_pieces(context, std::exchange(input.output_directories, {}));
+  const OutputPieces output_pieces =
+      locate_output_pieces(context, std::exchange(input.output_directories, {}));
   CertificateReader reader(context, output_pieces);
   PrefetchedPieces first_rows(context.shard.store, output_pieces.rows, choose_batch_bytes(context) / 4);
   LocalCertificate certificate = reader.read_lineage();

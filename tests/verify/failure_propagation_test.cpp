@@ -15,7 +15,8 @@ class CorruptingCommunicator final : public LocalCommunicator {
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {
     if (!messages[0].empty()) messages[0].back() ^= std::byte{1};
-    Delivery<std::byte> delivery = LocalCommunicator::exchange_bytes(std::move(messages), word_count, options);
+    Delivery<std::byte> delivery =
+        LocalCommunicator::exchange_bytes(std::move(messages), word_count, options);
     if (!delivery.announcements[0].empty()) delivery.announcements[0].back() ^= std::byte{1};
     return delivery;
   }
@@ -38,7 +39,8 @@ TEST(FailurePropagationTest, RejectsChangedMessage) {
 }
 
 TEST(FailurePropagationTest, RejectsChangedAnnouncement) {
-  expect_rejection([](const Shard& shard) { announce_records<StateId>(shard.communicator, std::array{StateId{7}}); });
+  expect_rejection(
+      [](const Shard& shard) { announce_records<StateId>(shard.communicator, std::array{StateId{7}}); });
 }
 
 }  // namespace

@@ -51,7 +51,8 @@ TEST(StripedLayoutTest, SpreadsHotAndFirstGroupsEvenlyWithTheirCertificate) {
     const Shard shard(communicator, store, placement);
     Buffer<StateId> state_map(shard.local_state_count);
     for (const Chunk& chunk : shard.chunks)
-      std::iota(&state_map[chunk.first_index], &state_map[chunk.first_index] + chunk.state_count, chunk.first_state);
+      std::iota(&state_map[chunk.first_index], &state_map[chunk.first_index] + chunk.state_count,
+                chunk.first_state);
     const OutputLayout output_layout(shard, state_map);
     // A group has two chunks, and the last is incomplete.
     StateGroups hot_groups{kGroupBits, std::vector<bool>((kShape.state_count >> kGroupBits) + 1)};

@@ -50,7 +50,8 @@ Buffer<Record> copy_records(const LocalCertificate& certificate, std::span<const
   RecordCursor prefetch_cursor(certificate);
   for (std::size_t index = 0, prefetched_count = 0; index < selections.size(); ++index) {
     for (; prefetched_count < std::min(index + 2 * kPrefetchDistance, selections.size()); ++prefetched_count)
-      prefetch_cursor.prefetch_records(selections[prefetched_count].first_record, selections[prefetched_count].end_record);
+      prefetch_cursor.prefetch_records(selections[prefetched_count].first_record,
+                                       selections[prefetched_count].end_record);
     const auto [first_record, end_record, first_rule, end_rule, request] = selections[index];
     const std::span<const Record> all_records = cursor.read_records(first_record, end_record);
     const Record* const begin = end;
@@ -66,7 +67,8 @@ Buffer<Record> copy_records(const LocalCertificate& certificate, std::span<const
 
 /// Returns each of `states` once, in ascending order, with the union of its `ranges`. Calls
 /// `visit(position, index)` with the index of each of `states` in the result.
-AncestorRequest merge_duplicates(std::span<const StateId> states, std::span<const RoundRange> ranges, auto visit) {
+AncestorRequest merge_duplicates(std::span<const StateId> states, std::span<const RoundRange> ranges,
+                                 auto visit) {
   DistinctStates distinct(states);
   AncestorRequest merged;
   merged.ranges.assign(distinct.get_count(), {});
@@ -87,8 +89,8 @@ Ancestry::Ancestry(const Context& context, const StripedLayout& layout, LocalCer
       memory_size_(certificate.get_memory_size()),
       certificate_(layout.append_stripes(std::move(certificate))),
       shared_forest_(build_shared_forest(context, certificate_)),
-      lookup_(context.shard, std::bind_front(&StripedLayout::find_owner, &layout),
-              layout.get_ranges(), std::bind_front(&Ancestry::answer_request, this)) {}
+      lookup_(context.shard, std::bind_front(&StripedLayout::find_owner, &layout), layout.get_ranges(),
+              std::bind_front(&Ancestry::answer_request, this)) {}
 
 CheckedLookup::Message Ancestry::answer_request(std::span<const std::uint32_t> indexes,
                                                 std::span<const SearchDepth> range_codes) const {
@@ -174,9 +176,11 @@ Ancestry::ParentLevel Ancestry::fetch_level(const AncestorRequest& request, Ance
 ForestSelection Ancestry::select_states(AncestorRequest request) const {
   ForestSelection selection{shared_forest_};
   if (!shared_forest_) {
-    AncestorRequest merged = merge_duplicates(
-        request.states, request.ranges,
-        [states = request.states.data()](std::size_t position, std::uint32_t index) { states[position] = index; });
+    AncestorRequest merged =
+        merge_duplicates(request.states, request.ranges,
+                         [states = request.states.data()](std::size_t position, std::uint32_t index) {
+                           states[position] = index;
+                         });
     AncestorForest forest;
     // Usually enough for all levels.
     forest.resize_arrays(std::min<std::size_t>(merged.states.size() * 7 / 4, kHasDistance - 1),
@@ -187,7 +191,8 @@ ForestSelection Ancestry::select_states(AncestorRequest request) const {
       if (distance > kMaxLineageDepth) reject_depth();
       const std::uint32_t first_index = narrow_cast(forest.nodes.size());
       merged = merge_duplicates(level.request.states, level.request.ranges,
-                                [=, nodes = forest.nodes.data(), children = level.children.data()](std::size_t position, std::uint32_t index) {
+                                [=, nodes = forest.nodes.data(), children = level.children.data()](
+                                    std::size_t position, std::uint32_t index) {
                                   nodes[children[position]].parent_index = first_index + index;
                                 });
       level.request = {};

@@ -148,8 +148,9 @@ void CheckedLookup::fetch_replies(std::span<const StateId> states, std::span<con
       continue;
     }
     // The reply for one run stays in the cache.
-    const Message reply = answer_(find_local_indexes(ranges_, run),
-                                  arguments.empty() ? arguments : arguments.subspan(run.data() - states.data(), run.size()));
+    const Message reply =
+        answer_(find_local_indexes(ranges_, run),
+                arguments.empty() ? arguments : arguments.subspan(run.data() - states.data(), run.size()));
     readers[owner] = make_readers(reply);
     read_replies(run, readers[owner]);
   }
@@ -200,10 +201,12 @@ ColumnLookup::Request ColumnLookup::make_request(std::span<const StateId> states
                                                  std::span<const SearchDepth> arguments) {
   DistinctStates distinct(states);
   Request request;
-  request.minimums.assign(arguments.empty() ? 0 : distinct.get_count(), std::numeric_limits<SearchDepth>::max());
-  request.indexes = distinct.take_indexes([=, minimums = request.minimums.data()](std::size_t position, std::uint32_t index) {
-    if (!arguments.empty()) minimums[index] = std::min(minimums[index], arguments[position]);
-  });
+  request.minimums.assign(arguments.empty() ? 0 : distinct.get_count(),
+                          std::numeric_limits<SearchDepth>::max());
+  request.indexes = distinct.take_indexes(
+      [=, minimums = request.minimums.data()](std::size_t position, std::uint32_t index) {
+        if (!arguments.empty()) minimums[index] = std::min(minimums[index], arguments[position]);
+      });
   request.distinct_states = distinct.take_states();
   return request;
 }
@@ -213,14 +216,16 @@ Buffer<StateId> ColumnLookup::fetch_remote_values(Request request) const {
   StateId* const distinct_values = request.distinct_states.data();
   lookup_.fetch_replies(request.distinct_states, request.minimums,
                         [&](std::span<const StateId> run, CheckedLookup::ColumnReaders& readers) {
-                          std::ranges::copy(readers[0].read_bytes(run.size_bytes()),
-                                            reinterpret_cast<std::byte*>(distinct_values + (run.data() - distinct_values)));
+                          std::ranges::copy(
+                              readers[0].read_bytes(run.size_bytes()),
+                              reinterpret_cast<std::byte*>(distinct_values + (run.data() - distinct_values)));
                         });
   const std::size_t count = request.indexes.size();
   const std::uint32_t* indexes = request.indexes.data();
   Buffer<StateId> values =
       kWordsPerId == 1 ? std::move(request.indexes).reinterpret_as<StateId>() : Buffer<StateId>(count);
-  for (std::size_t position = 0; position < count; ++position) values[position] = distinct_values[indexes[position]];
+  for (std::size_t position = 0; position < count; ++position)
+    values[position] = distinct_values[indexes[position]];
   return values;
 }
 

@@ -27,7 +27,8 @@ class DistinctStates {
     const std::uint32_t* indexes = indexes_.data();
     for (std::size_t position = 0; const StateId state : list_) {
       const std::uint32_t index = indexes[position];
-      if (index >= states.size() || states[index] != state) fail_check("a lookup has no request for state {}", state);
+      if (index >= states.size() || states[index] != state)
+        fail_check("a lookup has no request for state {}", state);
       visit(position++, index);
     }
     return std::move(indexes_);

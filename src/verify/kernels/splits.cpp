@@ -104,8 +104,8 @@ Buffer<ParentPiece> list_hot_pieces(const Context& context, const HotParents& ho
   return hot_pieces;
 }
 
-/// Collective. Sends each of the ascending `splits` that is not hot to the owner of its parent, unless that is
-/// this rank. Returns the others, with those that it receives.
+/// Collective. Sends each of the ascending `splits` that is not hot to the owner of its parent, unless that
+/// is this rank. Returns the others, with those that it receives.
 Buffer<SplitCount> forward_to_owners(const Context& context, const HotParents& hot_parents,
                                      Buffer<SplitCount> splits) {
   const Shard& shard = context.shard;
@@ -120,8 +120,9 @@ Buffer<SplitCount> forward_to_owners(const Context& context, const HotParents& h
       outbox[holder].push_back(split);
     }
   }
-  return merge_counts({splits.data(), end},
-                      combine_counts(concatenate_messages(exchange_records(shard.communicator, outbox).messages)));
+  return merge_counts(
+      {splits.data(), end},
+      combine_counts(concatenate_messages(exchange_records(shard.communicator, outbox).messages)));
 }
 
 /// Collective. Returns the splits that this rank holds, given its `counts` of children. Those of a parent
@@ -148,9 +149,9 @@ Buffer<SplitCount> send_to_holders(const Context& context, const HotParents& hot
       outbox[owners.find_owner(split.parent)].push_back(split);
     }
   }
-  Delivery<SplitCount> delivery = exchange_records(
-      shard.communicator, outbox,
-      {.summary = {indirect_count}, .announcement = std::as_bytes(std::span(hot_pieces))});
+  Delivery<SplitCount> delivery =
+      exchange_records(shard.communicator, outbox,
+                       {.summary = {indirect_count}, .announcement = std::as_bytes(std::span(hot_pieces))});
   hot_pieces = concatenate_messages(std::move(delivery.announcements)).reinterpret_as<ParentPiece>();
   counts = combine_counts(concatenate_messages(std::move(delivery.messages)));
   if (sum_summaries(delivery.summaries, 0) == 0) return counts;
@@ -184,9 +185,9 @@ Splits::Splits(const Context& context, std::span<const LocalCertificate::Origin>
   Buffer<ParentPiece> hot_pieces;
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
     if (slice + 1 == slice_count) hot_pieces = list_hot_pieces(context, hot_parents, pieces);
-    Buffer<SplitCount> counts =
-        send_to_holders(context, hot_parents,
-                        combine_counts(slice == 0 ? std::exchange(first_counts, {}) : count_slice(slice)), hot_pieces);
+    Buffer<SplitCount> counts = send_to_holders(
+        context, hot_parents,
+        combine_counts(slice == 0 ? std::exchange(first_counts, {}) : count_slice(slice)), hot_pieces);
     if (hot_parents.has_hot_group()) {
       SplitCount* detached =
           std::stable_partition(counts.begin(), counts.end(),

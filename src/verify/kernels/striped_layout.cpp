@@ -32,7 +32,8 @@ StripedLayout::StripedLayout(const Shard& shard, const OutputLayout& layout, Sta
       stripe_bits_(std::max(groups_.bits, kStripesPerGroupBits) - kStripesPerGroupBits) {
   std::vector<bool>& is_striped = groups_.is_member;
   std::fill_n(is_striped.begin(),
-              std::min(shard.rank_count + kRanksPerFirstGroup - 1, is_striped.size()) / kRanksPerFirstGroup, true);
+              std::min(shard.rank_count + kRanksPerFirstGroup - 1, is_striped.size()) / kRanksPerFirstGroup,
+              true);
   if (shares_arrays(shard)) is_striped.assign(is_striped.size(), false);
 
   const StateNumber state_count = layout.get_shape().state_count;
@@ -44,7 +45,8 @@ StripedLayout::StripedLayout(const Shard& shard, const OutputLayout& layout, Sta
     }
     const auto [owner, end_state] = find_owner(state);
     if (owner == shard.rank) {
-      stripes_.push_back({to_id(state), narrow_cast(std::min(end_state, state_count) - state), LocalIndex(index)});
+      stripes_.push_back(
+          {to_id(state), narrow_cast(std::min(end_state, state_count) - state), LocalIndex(index)});
       index += stripes_.back().state_count;
     }
     state = end_state;
@@ -57,8 +59,8 @@ std::vector<Chunk> StripedLayout::select_local_ranges(bool is_striped) const {
   std::vector<Chunk> parts;
   for (Chunk range : layout_.get_ranges()) {
     while (range.state_count != 0) {
-      const LocalCount count = narrow_cast(
-          std::min<StateNumber>(range.state_count, groups_.get_group_end(range.first_state) - range.first_state));
+      const LocalCount count = narrow_cast(std::min<StateNumber>(
+          range.state_count, groups_.get_group_end(range.first_state) - range.first_state));
       if (groups_.has_state(range.first_state) == is_striped)
         parts.push_back({range.first_state, count, range.first_index});
       range = {range.first_state + count, range.state_count - count, range.first_index.add_offset(count)};
@@ -78,7 +80,8 @@ Outbox<std::uint32_t> StripedLayout::copy_local_states(const LocalCertificate& c
       Buffer<std::uint32_t>& message = outbox[find_owner(copy.state).owner];
       append_words(message, std::as_bytes(std::span(&copy, 1)));
       if (copy.record_count != 0)
-        append_words(message, std::as_bytes(cursor.read_records(origin->first_record, origin[1].first_record)));
+        append_words(message,
+                     std::as_bytes(cursor.read_records(origin->first_record, origin[1].first_record)));
     }
   }
   return outbox;
@@ -89,7 +92,8 @@ LocalCertificate StripedLayout::append_stripes(LocalCertificate certificate) con
   Outbox<std::uint32_t> messages = copy_local_states(certificate);
   messages = exchange_records(shard_.communicator, messages).messages;
   std::vector<ByteReader> readers;
-  for (const Buffer<std::uint32_t>& message : messages) readers.emplace_back(std::as_bytes(std::span(message)));
+  for (const Buffer<std::uint32_t>& message : messages)
+    readers.emplace_back(std::as_bytes(std::span(message)));
 
   Buffer<Record>& records = certificate.record_pieces.emplace_back().records;
   if (!stripes_.empty())
@@ -98,7 +102,8 @@ LocalCertificate StripedLayout::append_stripes(LocalCertificate certificate) con
     for (StateId state = stripe.first_state; state < stripe.first_state + stripe.state_count; ++state) {
       ByteReader& reader = readers[layout_.find_owner(state).owner];
       const auto copy = reader.read_value<StripedState>();
-      if (copy.state != state) fail_check("a stripe has output state {}, expected {}", StateId{copy.state}, state);
+      if (copy.state != state)
+        fail_check("a stripe has output state {}, expected {}", StateId{copy.state}, state);
       for (std::uint32_t count = 0; count < copy.record_count; ++count)
         records.push_back(reader.read_value<Record>());
       certificate.origins.back().parent = copy.parent;

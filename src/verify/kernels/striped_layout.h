@@ -1,5 +1,6 @@
-// Some output states are ancestors or targets of a large part of all others, and they lie close together. Every
-// batch of every rank looks them up, so their owners would answer many times as much as the other ranks.
+// Some output states are ancestors or targets of a large part of all others, and they lie close together.
+// Every batch of every rank looks them up, so their owners would answer many times as much as the other
+// ranks.
 #pragma once
 
 #include "verify/checks/certificate_format.h"
@@ -7,9 +8,9 @@
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify {
 
-/// Assigns the lookups of the certificate to the ranks. The hot groups of output states and the first ones are
-/// *striped*: short runs of their states go to the ranks in turn. The others stay with their owners in the
-/// OutputLayout.
+/// Assigns the lookups of the certificate to the ranks. The hot groups of output states and the first ones
+/// are *striped*: short runs of their states go to the ranks in turn. The others stay with their owners in
+/// the OutputLayout.
 class StripedLayout {
  public:
   /// `hot_groups` are equal on all ranks.
