@@ -176,8 +176,11 @@ class RecordedJob final : ProgressSink {
           log_.emplace_back(run);
         });
       }
-      if (end_round == history_.round_blocks.size())
-        StateMap(context, make_partition(history_, shard), recorder.take_records()).commit_writes(context);
+      if (end_round == history_.round_blocks.size()) {
+        StateMap state_map(context, make_partition(history_, shard), recorder.take_records());
+        state_map.start_writes(context);
+        state_map.commit_writes(context);
+      }
       context.commit_checkpoint();
     });
   }
