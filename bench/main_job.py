@@ -8,6 +8,7 @@ cluster.
 
 import argparse
 import json
+import os
 import shlex
 import tempfile
 import time
@@ -78,6 +79,9 @@ def generate_workload(options: argparse.Namespace, directory: Path) -> Workload:
     commands = [make_generate_command(options, index, part) for index, part in enumerate(parts)]
     with ThreadPoolExecutor(len(parts)) as generators:
         reports = list(generators.map(lambda command: measure_process(*command).parse_report(), commands))
+    for part in parts:  # Otherwise the first upload shares the disk with the writeback of the parts.
+        with part.open("rb") as file:
+            os.fsync(file.fileno())
     digest = None
     if not options.no_download:
         digest = run_json(DEFAULT_BINARY, "minimize", *parts, "-o", directory / "expected.dfa")["digest"]
