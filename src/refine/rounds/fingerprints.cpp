@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/sort.h"
+#include "refine/prefetch_ahead.h"
 #include "refine/spilled_arrays.h"
 #include "shard/lookup.h"
 
@@ -252,6 +253,7 @@ void Fingerprints::drain_all_positions(std::size_t first_position, StateBatch& b
     std::uint64_t tracked_bits = tracked_states_.get_bitmap().get_word(first / kWordBits);
 #pragma GCC unroll 8
     for (std::size_t offset = 0; offset < kWordBits; ++offset, tracked_bits >>= 1) {
+      if (offset % 4 == 0) prefetch_ahead(difference);
       sum += std::exchange(*difference++, 0);
       *end = StateFingerprint::truncate_sum(sum, first + offset);
       end += static_cast<std::uint64_t>(sum != 0) & tracked_bits;

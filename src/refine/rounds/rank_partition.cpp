@@ -1,5 +1,6 @@
 #include "refine/rounds/rank_partition.h"
 
+#include "refine/prefetch_ahead.h"
 #include "refine/rounds/restored_partition.h"
 #include "shard/gather.h"
 
@@ -103,11 +104,14 @@ void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<
                                       ChangeVisitor visit) {
   // Most touched states stay as they are. These flags fit the cache better than the assignments.
   Buffer<bool> has_effect(assignments.size());
-  std::ranges::transform(assignments, has_effect.begin(), [](Assignment assignment) {
+  std::ranges::transform(assignments, has_effect.begin(), [](const Assignment& assignment) {
+    prefetch_ahead(&assignment);
     return (assignment.child_index | static_cast<StateId>(!can_split(assignment.size_class))) != 0;
   });
   std::size_t count = 0;
-  for (const TouchedState state : states) {
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    prefetch_ahead(&states[index]);
+    const TouchedState state = states[index];
     states[count] = state;
     count += static_cast<std::size_t>(has_effect[state.key_index]);
   }

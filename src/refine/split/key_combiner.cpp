@@ -2,6 +2,7 @@
 #include "refine/split/key_combiner.h"
 
 #include "base/sort.h"
+#include "refine/prefetch_ahead.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
@@ -64,6 +65,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
       keys[key_index].weighted_size += batch[index].weighted_size;
     } else {
       key_index = key_count++;
+      prefetch_ahead(&keys[key_index]);
       keys[key_index] = batch[index];
       get_entry(index) = encode_entry(hashes[index], key_index);
     }

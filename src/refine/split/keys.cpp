@@ -1,5 +1,7 @@
 #include "refine/split/keys.h"
 
+#include "refine/prefetch_ahead.h"
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
@@ -35,8 +37,10 @@ void KeyCollector::add_keys(std::span<const StateFingerprint> states, const Key*
   touched_states_.reserve(previous_page_state_count_);
   touched_states_.resize(touched_states_.size() + states.size());
   TouchedState* touched = touched_states_.end() - states.size();
-  for (std::size_t index = 0; index < states.size(); ++index)
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    prefetch_ahead(&touched[index]);
     touched[index] = std::bit_cast<TouchedState>(pack_pair(key_indexes[index], states[index].position));
+  }
 }
 
 RoundKeys KeyCollector::take_keys() {

@@ -88,6 +88,7 @@ void KeyPages::add_states(std::span<const SweepKey> keys, const std::uint32_t* i
 }
 
 void KeyPages::finish_keys() {
+  table_.release_entries();
   close_page();
   table_ = {};
   state_groups_.clear();
