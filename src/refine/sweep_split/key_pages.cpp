@@ -15,6 +15,8 @@ constexpr std::uint64_t kMaxSliceCount = 64;
 constexpr std::size_t kMinPageKeyCount = 1U << 17;
 constexpr std::size_t kMaxPageKeyCount = 1U << KeyedState::kKeyBits;
 constexpr std::size_t kPageKeysPerMessage = 320;
+/// A page of this fraction of a rank's states takes less memory than the receiver's side of the split.
+constexpr std::size_t kStatesPerPageKey = 5;
 /// A page can have all states of a rank. One growing array would be copied, and would touch fresh memory.
 constexpr std::size_t kGroupStateCount = 1U << 15;
 /// If combining removes under this fraction of the keys of a page, the next pages omit it.
@@ -42,6 +44,14 @@ std::uint32_t choose_slice_count(const Shard& shard, const RefineOptions& option
   return narrow_cast(std::min(max_state_count / (options.batch_record_count + 1) + 1, kMaxSliceCount));
 }
 
+std::size_t choose_page_key_count(const Shard& shard, const RefineOptions& options,
+                                  std::uint32_t slice_count) {
+  const std::size_t count = std::max(kPageKeysPerMessage * slice_count * shard.rank_count,
+                                     shard.local_state_count / kStatesPerPageKey);
+  return std::min<std::size_t>(std::clamp(count, kMinPageKeyCount, kMaxPageKeyCount),
+                               options.batch_record_count);
+}
+
 }  // namespace
 
 KeyPages::KeyPages(const Shard& shard, const RefineOptions& options, const BlockLayout& layout,
@@ -51,10 +61,7 @@ KeyPages::KeyPages(const Shard& shard, const RefineOptions& options, const Block
       hash_(hash),
       store_(store),
       slice_count_(choose_slice_count(shard, options)),
-      max_page_key_count_(
-          std::min<std::size_t>(std::clamp(kPageKeysPerMessage * slice_count_ * shard.rank_count,
-                                           kMinPageKeyCount, kMaxPageKeyCount),
-                                options.batch_record_count)),
+      max_page_key_count_(choose_page_key_count(shard, options, slice_count_)),
       max_page_state_count_(options.batch_record_count),
       max_heavy_block_count_(kListedAnnouncementCount * choose_announcement_limit(shard, options)),
       stream_sizes_(get_stream(slice_count_, 0) + 1, 0) {
