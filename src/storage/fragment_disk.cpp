@@ -215,8 +215,8 @@ void FragmentDisk::list_directory() {
     const FileStamp stamp = read_file_stamp(directory_);
     if (stamp.device != directory_stamp_.device || stamp.inode != directory_stamp_.inode) {
       // An earlier process may have died before it synced the entry of a pack.
-      sync_directory(directory_);
-      sync_directory(directory_ / "..");
+      for (const fs::path& path : {directory_, directory_ / ".."})
+        sync_unless_read_only([&] { sync_directory(path); });
       directory_stamp_ = stamp;
     }
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {

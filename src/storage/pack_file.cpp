@@ -21,7 +21,7 @@ class PackScanner {
   PackContent scan_records(bool reads_payloads) {
     // An earlier process may have died before its sync. After a failed one, Linux keeps the unwritten pages
     // as clean, and the next sync succeeds.
-    record_errors([&] { file_.sync_to_disk(); });
+    record_errors([&] { sync_unless_read_only([&] { file_.sync_to_disk(); }); });
     evict_pages(file_);
     for (std::uint64_t offset = 0; offset < size_ && error_count_ < kMaxScanErrorCount;) {
       offset = skip_hole(offset);
@@ -86,6 +86,12 @@ class PackScanner {
 
 bool is_resource_shortage(const std::system_error& error) {
   return std::ranges::count(std::array{EMFILE, ENFILE, ENOMEM, ENOSPC, EDQUOT}, error.code().value()) > 0;
+}
+
+void sync_unless_read_only(const std::function<void()>& sync) try {
+  sync();
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::read_only_file_system) throw;
 }
 
 PackContent scan_pack(const ReadMonitor::Read& read, const SegmentGroup& group, bool reads_payloads) {

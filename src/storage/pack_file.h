@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -16,6 +17,10 @@ namespace dfamin::storage {
 
 /// Whether `error` is a lack of descriptors, memory or disk space, which says nothing about stored bytes.
 bool is_resource_shortage(const std::system_error& error);
+
+/// Runs `sync`, which a file system that has become read-only refuses. Its fragments can still be read, and
+/// the DiskProbe keeps them from counting as stored.
+void sync_unless_read_only(const std::function<void()>& sync);
 
 struct PackContent {
   std::vector<std::pair<FragmentId, std::uint64_t>> record_offsets;

@@ -27,6 +27,33 @@ bool have_diverged(const VoterList& own, const VoterList& other) {
          !own.get_full_history().may_follow(other.revision);
 }
 
+/// A node with a read-only data directory stores no record and runs no etcd member, so it counts in no
+/// majority. It must still follow a rebuild to serve its fragments, and so keeps its state in memory, across
+/// the restart of its services. Its next process begins like a node that was down. Thread-safe.
+class UnwrittenStates {
+ public:
+  static std::optional<VoterDiscovery::State> find_state(const NodeConfig& config) {
+    const std::lock_guard lock(mutex_);
+    return states_[config.data_directory];
+  }
+
+  static void set_state(const NodeConfig& config, std::optional<VoterDiscovery::State> state) {
+    const std::lock_guard lock(mutex_);
+    states_[config.data_directory] = std::move(state);
+  }
+
+ private:
+  static inline std::mutex mutex_;
+  static inline std::map<std::filesystem::path, std::optional<VoterDiscovery::State>> states_;
+};
+
+bool is_data_read_only(const NodeConfig& config) try {
+  const AtomicFile probe(NodeFiles(config).state);
+  return false;
+} catch (const std::system_error& error) {
+  return error.code() == std::errc::read_only_file_system;
+}
+
 }  // namespace
 
 VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
@@ -154,15 +181,22 @@ void VoterDiscovery::save_state() {
   const std::lock_guard lock(save_mutex_);
   State state{config_.cluster_name, config_.address.id, get_voters(), saved_state_.high_water_mark};
   const bool is_changed = state.voters.revision != saved_state_.voters.revision ||
-                          state.voters.history != saved_state_.voters.history;
-  if (state.voters.revision > 0 && (is_changed || !has_recorded_formation_)) {
-    record_formation(config_, state.voters);
-    has_recorded_formation_ = true;
-    const std::lock_guard voters_lock(mutex_);
-    recorded_voters_ = state.voters;
+                          state.voters.history != saved_state_.voters.history ||
+                          UnwrittenStates::find_state(config_);
+  try {
+    if (state.voters.revision > 0 && (is_changed || !has_recorded_formation_)) {
+      record_formation(config_, state.voters);
+      has_recorded_formation_ = true;
+      const std::lock_guard voters_lock(mutex_);
+      recorded_voters_ = state.voters;
+    }
+    if (!is_changed) return;
+    write_state_file(NodeFiles(config_).state, state);
+    UnwrittenStates::set_state(config_, std::nullopt);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::read_only_file_system || !is_data_read_only(config_)) throw;
+    UnwrittenStates::set_state(config_, state);
   }
-  if (!is_changed) return;
-  write_state_file(NodeFiles(config_).state, state);
   const std::lock_guard voters_lock(mutex_);
   saved_state_ = std::move(state);
 }
@@ -173,8 +207,8 @@ bool VoterDiscovery::is_history_saved() const {
 }
 
 VoterDiscovery::State VoterDiscovery::load_state() const {
-  const std::filesystem::path file = NodeFiles(config_).state;
-  auto stored = read_state_record<State>(file);
+  auto stored = UnwrittenStates::find_state(config_);
+  if (!stored) stored = read_state_record<State>(NodeFiles(config_).state);
   if (!stored)
     return {.voters = {.addresses = config_.initial_voters.empty() ? config_.seeds
                                                                    : config_.get_initial_voter_addresses()}};

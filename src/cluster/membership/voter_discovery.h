@@ -54,7 +54,7 @@ class VoterDiscovery {
 
   /// Writes the state file and the formation record if their content has changed.
   void save_state();
-  /// Whether both files have the history of the voters.
+  /// Whether both files have the history of the voters, or only a read-only disk prevents that.
   bool is_history_saved() const;
 
   struct State {
