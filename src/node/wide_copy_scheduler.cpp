@@ -131,8 +131,8 @@ void WideCopyScheduler::run_tick() {
       continue;
     const auto previous = previous_copies.find(job->id);
     const bool is_current = previous != previous_copies.end() && previous->second->stage == get_stage(*job);
-    JobCopy& copy =
-        *(copies_[job->id] = is_current ? previous->second : std::make_shared<JobCopy>(get_stage(*job)));
+    JobCopy& copy = *(copies_[job->id] = is_current ? previous->second
+                                                    : std::make_shared<JobCopy>(JobCopy{get_stage(*job)}));
     if (copy.pending_count == 0 && start_time >= copy.retry_time &&
         Clock::now() - start_time < kMaxListingTime && !is_deferred(*job, member_count) &&
         audit->get_readability(*job) == Readability::kReadable)

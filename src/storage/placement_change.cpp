@@ -13,6 +13,24 @@ using Kind = PlacementEvent::Kind;
 /// pending.
 constexpr Clock::duration kReplacementDelayDuringRemoval = std::chrono::seconds(10);
 
+/// From this many events on, the outages of a node with more than kUndampedJoinCount joins are damped.
+constexpr std::int64_t kUndampedEventCount = 8192;
+constexpr std::int64_t kUndampedJoinCount = 8;
+constexpr std::int64_t kEventsPerDoubling = 1024;
+constexpr std::int64_t kMaxDoublingCount = 24;
+
+/// Nothing can shorten the log, so it must not record every outage of a node that keeps failing. Returns how
+/// much longer than usual an outage of `node` must last. The delay doubles with each further recorded one,
+/// unless the log grows more slowly. See journal/placement-log-growth.md.
+Clock::duration compute_damping(const PlacementLog& placement, NodeId node,
+                                Clock::duration replacement_delay) {
+  const std::int64_t doubling_count =
+      std::clamp(std::min(static_cast<std::int64_t>(placement.count_joins(node)) - kUndampedJoinCount,
+                          (std::ssize(placement.get_events()) - kUndampedEventCount) / kEventsPerDoubling),
+                 std::int64_t{0}, kMaxDoublingCount);
+  return std::min<Clock::duration>(replacement_delay, std::chrono::minutes(1)) * ((1 << doubling_count) - 1);
+}
+
 bool is_draining(const StorageMember& member) { return member.is_removed && !member.is_drained; }
 
 /// Adds an event of `kind` for each node of `desired` that `current` lacks or has with other domains.
@@ -49,18 +67,23 @@ std::vector<PlacementEvent> propose_events(const PlacementLog& placement,
   const Roster& current = placement.get_roster();
   const bool has_pending_removal = std::ranges::any_of(members, is_draining);
   if (has_pending_removal) replacement_delay = std::min(replacement_delay, kReplacementDelayDuringRemoval);
+  const auto get_excess_downtime = [&](NodeId node) {
+    return get_downtime(node) -
+           (has_pending_removal ? Clock::duration() : compute_damping(placement, node, replacement_delay));
+  };
   const auto keeps_slots = [&](const StorageMember& member) {
     if (member.is_healthy) return true;
     if (!current.topology.contains(member.node))
       return !current.is_absent(member.node) && !placement.has_ever_joined(member.node);
-    return get_downtime(member.node) < replacement_delay;
+    return get_excess_downtime(member.node) < replacement_delay;
   };
   Roster desired;
   std::size_t healthy_count = 0;
   for (const StorageMember& member : members) {
     if (member.is_removed) continue;
     healthy_count += member.is_healthy ? 1 : 0;
-    if (member.is_member()) {
+    if (member.is_member() ||
+        (current.topology.contains(member.node) && get_excess_downtime(member.node) < Clock::duration())) {
       (keeps_slots(member) ? desired.topology : desired.suspended_nodes)[member.node] =
           make_failure_domains(member.zone, member.host);
     } else {

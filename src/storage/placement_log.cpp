@@ -76,6 +76,7 @@ PlacementLog::PlacementLog(std::string_view encoded, const FormerPlacementsByJob
   for (const PlacementEvent& event : events_) {
     if (const auto layout = find_adopted_layout(event.kind))
       first_versions_.try_emplace(*layout, event.version);
+    if (event.kind == Kind::kJoin) ++join_counts_[event.node];
   }
   std::map<std::string_view, std::shared_ptr<PlacementLog>> distinct_logs;
   for (const auto& [job_id, encoded_placements] : former_placements) {
@@ -140,11 +141,6 @@ StripeLayout PlacementLog::get_layout(std::uint32_t version) const {
     if (first_version <= version) latest = layout;
   }
   return latest;
-}
-
-bool PlacementLog::has_ever_joined(NodeId node) const {
-  return std::ranges::any_of(
-      events_, [&](const PlacementEvent& event) { return event.kind == Kind::kJoin && event.node == node; });
 }
 
 const std::vector<Stripe>& PlacementLog::get_stripes(std::uint32_t version) const {

@@ -67,7 +67,11 @@ class PlacementLog {
   const Roster& get_roster() const { return roster_; }
   const Topology& get_topology() const { return roster_.topology; }
   StripeLayout get_layout(std::uint32_t version) const;
-  bool has_ever_joined(NodeId node) const;
+  /// Each return after an outage counts too.
+  std::size_t count_joins(NodeId node) const {
+    return join_counts_.contains(node) ? join_counts_.at(node) : 0;
+  }
+  bool has_ever_joined(NodeId node) const { return join_counts_.contains(node); }
 
   /// The stripes of `version` with their current holders. Requires 1 <= `version` <= get_version().
   const std::vector<Stripe>& get_stripes(std::uint32_t version) const;
@@ -88,6 +92,7 @@ class PlacementLog {
   std::vector<PlacementEvent> events_;
   std::uint64_t digest_ = 0;
   Roster roster_;
+  std::map<NodeId, std::size_t> join_counts_;
   std::map<StripeLayout, std::uint32_t> first_versions_;  ///< Of each layout that an event has adopted.
   std::map<std::uint64_t, std::shared_ptr<PlacementLog>> job_logs_;
   mutable std::mutex mutex_;  ///< Guards `replays_`, and is not held during a replay.

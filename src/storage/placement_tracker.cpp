@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 #include "storage/loss_model.h"
 #include "storage/placement_change.h"
 
@@ -88,10 +90,12 @@ void PlacementTracker::synchronize_log() {
   // An unchanged log keeps its cached stripes.
   const auto placement = snapshot.value == encoded_log_ ? view_->placement : parse_log(snapshot.value);
   if (placement->get_version() < view_->placement->get_version()) return;
-  encoded_log_ = snapshot.value;
+  if (std::exchange(encoded_log_, snapshot.value) != snapshot.value) due_time_ = Clock::time_point::max();
   publish_view(placement);
   std::vector<PlacementEvent> events = list_due_events(*placement);
-  if (placement->get_version() > 0 && !is_log_writer()) return;
+  due_time_ = events.empty() ? Clock::time_point::max() : std::min(due_time_, Clock::now());
+  const Clock::duration due_duration = events.empty() ? Clock::duration() : Clock::now() - due_time_;
+  if (placement->get_version() > 0 && due_duration < get_takeover_delay()) return;
   const std::shared_ptr<const PlacementView> view = view_;
   lock.unlock();
   if (placement->get_topology().size() > kMaxStripeWidth && Clock::now() < next_change_time_) return;
@@ -165,10 +169,12 @@ std::vector<PlacementEvent> PlacementTracker::list_due_events(const PlacementLog
   return propose_events(placement, members_, get_downtime, options_.replacement_delay);
 }
 
-bool PlacementTracker::is_log_writer() const {
-  return std::ranges::none_of(members_, [&](const StorageMember& member) {
+/// The number of writers doubles with each interval, so that few compete, and all have tried within 30 s.
+Clock::duration PlacementTracker::get_takeover_delay() const {
+  const std::size_t rank = std::ranges::count_if(members_, [&](const StorageMember& member) {
     return is_active(member) && member.node < transport_.get_node_id();
   });
+  return kMaxRetryInterval * static_cast<int>(std::bit_width(rank));
 }
 
 }  // namespace dfamin::storage

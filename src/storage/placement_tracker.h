@@ -27,7 +27,7 @@ struct PlacementView {
 };
 
 /// Keeps a node's copy of the placement log current, on its own thread. The healthy node with the lowest ID
-/// also appends the membership changes. Thread-safe; no method blocks.
+/// also appends the membership changes, and the next ones do if it fails to. Thread-safe; no method blocks.
 class PlacementTracker {
  public:
   PlacementTracker(Transport& transport, const StorageOptions& options,
@@ -49,7 +49,8 @@ class PlacementTracker {
   std::shared_ptr<const PlacementLog> parse_log(const std::string& encoded) const;
   void publish_view(std::shared_ptr<const PlacementLog> placement);
   std::vector<PlacementEvent> list_due_events(const PlacementLog& placement) const;
-  bool is_log_writer() const;
+  /// How long a change must have been due before this node writes it.
+  Clock::duration get_takeover_delay() const;
 
   Transport& transport_;
   const StorageOptions& options_;
@@ -57,6 +58,7 @@ class PlacementTracker {
   // Only `thread_` uses these.
   Clock::time_point next_change_time_{};
   Clock::time_point next_space_probe_time_{};
+  Clock::time_point due_time_ = Clock::time_point::max();  ///< Since when the same log has lacked events.
 
   mutable std::mutex mutex_;  ///< Guards the members below.
   std::condition_variable_any reload_requested_;

@@ -69,7 +69,7 @@ class CopyTask {
         unreadable.insert(id);
     }
     for (std::size_t index = 0; index < request_.segments.size(); ++index) {
-      Segment& segment = segments_.emplace_back(request_.segments[index]);
+      Segment& segment = segments_.emplace_back(Segment{request_.segments[index]});
       if (unreadable.contains(segment.id))
         segment.missing_stripe_count = get_locator(segment.id.segment).data_count;
       select_code(segment, probe.copies[index]);

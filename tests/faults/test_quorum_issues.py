@@ -1,4 +1,4 @@
-"""Each test states a promise that docs/known-issues.md lists as broken beside a partly failed node."""
+"""Each test states a promise that must hold beside a partly failed node. Some are known issues."""
 
 import http.client
 import subprocess
@@ -156,11 +156,15 @@ def is_read_only_disk_readable_after_rebuild(output_directory: Path) -> bool:
                                                    "--retry-timeout", 5), FAILOVER_TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(raises=(KnownIssueError, TimeoutError), strict=False,
-                   reason="a lease that expires by chance can move a role or a vote, and so end the fault")
+KNOWN_ISSUE = pytest.mark.xfail(
+    raises=(KnownIssueError, TimeoutError), strict=False,
+    reason="a lease that expires by chance can move a role or a vote, and so end the fault")
+
+
 @pytest.mark.parametrize("is_promise_kept", [
-    is_unreachable_coordinator_replaced, is_etcd_rebuilt_beside_unreachable_node,
-    is_etcd_rebuilt_in_partial_partition, is_etcd_rebuilt_beside_hung_disks,
+    *(pytest.param(function, marks=KNOWN_ISSUE) for function in (
+        is_unreachable_coordinator_replaced, is_etcd_rebuilt_beside_unreachable_node,
+        is_etcd_rebuilt_in_partial_partition, is_etcd_rebuilt_beside_hung_disks)),
     are_writes_accepted_after_growth_beside_broken_link, is_read_only_disk_readable_after_rebuild])
 def test_promise_is_kept(tmp_path, is_promise_kept):
     if requirement := find_missing_requirement():

@@ -69,6 +69,25 @@ void corrupt_byte(const std::filesystem::path& path, std::uint64_t offset) {
   file.write_at(offset, {&value, 1});
 }
 
+class StorageCluster::NodeRegister : public PlacementRegister {
+ public:
+  NodeRegister(StorageCluster& cluster, NodeId node) : cluster_(cluster), node_(node) {}
+
+  Snapshot load_value() override { return cluster_.load_value(); }
+
+  bool compare_and_swap(std::int64_t expected_version, const std::string& value) override {
+    if (cluster_.is_placement_frozen || node_ < cluster_.first_placement_writer) return false;
+    const std::scoped_lock lock(cluster_.mutex_);
+    if (cluster_.snapshot_.version != expected_version) return false;
+    cluster_.snapshot_ = {value, expected_version + 1};
+    return true;
+  }
+
+ private:
+  StorageCluster& cluster_;
+  const NodeId node_;
+};
+
 StorageCluster::StorageCluster(unsigned node_count, StorageOptions options, unsigned max_added_count)
     : options(std::move(options)), network_(node_count + max_added_count) {
   this->options.min_free_disk_share = 0;
@@ -79,6 +98,7 @@ StorageCluster::StorageCluster(unsigned node_count, StorageOptions options, unsi
 NodeId StorageCluster::create_node() {
   const NodeId node = services_.size();
   services_.emplace_back();
+  registers_.push_back(std::make_unique<NodeRegister>(*this, node));
   members_.push_back({.node = node, .host = std::to_string(node), .zone = std::to_string(node % 3)});
   return node;
 }
@@ -106,8 +126,7 @@ void StorageCluster::pause_node(NodeId node) {
 void StorageCluster::start_node(NodeId node) {
   if (services_[node]) stop_node(node);
   options.directory = get_directory(node);
-  PlacementRegister& placement_register = *this;
-  services_[node] = std::make_unique<StorageService>(options, get_transport(node), placement_register);
+  services_[node] = std::make_unique<StorageService>(options, get_transport(node), *registers_[node]);
   services_[node]->set_members(members_);
 }
 
@@ -152,14 +171,6 @@ bool StorageCluster::is_fully_redundant() const {
 PlacementRegister::Snapshot StorageCluster::load_value() {
   const std::scoped_lock lock(mutex_);
   return snapshot_;
-}
-
-bool StorageCluster::compare_and_swap(std::int64_t expected_version, const std::string& value) {
-  if (is_placement_frozen) return false;
-  const std::scoped_lock lock(mutex_);
-  if (snapshot_.version != expected_version) return false;
-  snapshot_ = {value, expected_version + 1};
-  return true;
 }
 
 void StorageCluster::publish_members() {

@@ -28,7 +28,7 @@ std::vector<std::set<NodeId>> list_tolerated_losses(const std::set<NodeId>& memb
 /// Inverts one byte of a file.
 void corrupt_byte(const std::filesystem::path& path, std::uint64_t offset);
 
-class StorageCluster : private PlacementRegister {
+class StorageCluster {
  public:
   /// Node `i` is in zone `i % 3`. `options.directory` is ignored, and `options.min_free_disk_share` starts
   /// at 0, so that a test does not depend on how full its machine is.
@@ -61,19 +61,22 @@ class StorageCluster : private PlacementRegister {
   bool is_fully_redundant() const;
 
   StorageOptions options;
-  std::atomic<bool> is_placement_frozen = false;  ///< Makes writes of the placement log fail.
+  std::atomic<bool> is_placement_frozen = false;   ///< Makes writes of the placement log fail.
+  std::atomic<NodeId> first_placement_writer = 0;  ///< Those of the nodes with lower IDs fail.
 
  private:
-  Snapshot load_value() override;
-  bool compare_and_swap(std::int64_t expected_version, const std::string& value) override;
+  class NodeRegister;
+
+  PlacementRegister::Snapshot load_value();
   NodeId create_node();
   void publish_members();
 
   TemporaryDirectory directory_;
   TestNetwork network_;
   std::mutex mutex_;  ///< Guards `snapshot_`.
-  Snapshot snapshot_;
+  PlacementRegister::Snapshot snapshot_;
   std::vector<StorageMember> members_;
+  std::vector<std::unique_ptr<PlacementRegister>> registers_;
   std::vector<std::unique_ptr<StorageService>> services_;
 };
 
