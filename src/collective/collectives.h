@@ -40,9 +40,9 @@ Delivery<Record> exchange_records(Communicator& communicator, Outbox<Record>& ou
 template <Serializable Record>
 Delivery<Record> announce_records(Communicator& communicator, std::span<const Record> records,
                                   const Summary& summary = {}) {
-  Delivery<std::byte> received = communicator.exchange_bytes(
-      std::vector<Bytes>(communicator.get_rank_count()), 0,
-      {.summary = summary, .announcement = std::as_bytes(records)});
+  Delivery<std::byte> received =
+      communicator.exchange_bytes(std::vector<Bytes>(communicator.get_rank_count()), 0,
+                                  {.summary = summary, .announcement = std::as_bytes(records)});
   Delivery<Record> delivery{.summaries = std::move(received.summaries)};
   for (Bytes& announcement : received.announcements)
     delivery.messages.push_back(std::move(announcement).reinterpret_as<Record>());

@@ -84,7 +84,8 @@ std::optional<std::vector<Bytes>> LocalCommunicator::call_ranks(ServiceId servic
   return ranks_.call_handlers(service, std::move(requests));
 }
 
-std::optional<std::vector<Bytes>> LocalRanks::call_handlers(ServiceId service, std::vector<Bytes> requests) const {
+std::optional<std::vector<Bytes>> LocalRanks::call_handlers(ServiceId service,
+                                                            std::vector<Bytes> requests) const {
   for (Rank index = 0; index < handlers.size(); ++index) {
     Bytes& message = requests[first_rank + index];
     if (message.empty()) continue;

@@ -17,8 +17,8 @@ void append_to_bundle(Payload& bundle, Rank source, Rank destination, Bytes mess
 /// `is_encoded`.
 void extract_from_bundle(ByteSpan bundle, Rank destination, bool is_encoded, std::span<Bytes> messages);
 
-/// Per rank, a bit mask of what is not zero or empty, those counters as varints, and the announcement with its
-/// size. Omits trailing ranks that have neither.
+/// Per rank, a bit mask of what is not zero or empty, those counters as varints, and the announcement with
+/// its size. Omits trailing ranks that have neither.
 Bytes encode_summaries(std::span<const Summary> summaries, std::span<const ByteSpan> announcements);
 
 /// Requires that `summaries` is zeroed, and that it has as many elements as `announcements`, which are empty.

@@ -31,11 +31,13 @@ inline void check_exchange(Communicator& communicator, std::uint64_t seed, std::
   const Rank rank_count = communicator.get_rank_count();
   std::vector<Bytes> messages(rank_count);
   for (Rank peer = 0; peer < rank_count; ++peer) messages[peer] = make_message(seed, self, peer, max_size);
-  const auto make_announcement = [&](Rank source) { return make_message(seed, source, rank_count, max_size); };
+  const auto make_announcement = [&](Rank source) {
+    return make_message(seed, source, rank_count, max_size);
+  };
   const Bytes announcement = make_announcement(self);
-  const Delivery<std::byte> delivery =
-      communicator.exchange_bytes(std::move(messages), seed % 2 * kWorkloadWordCount,
-                                  {.summary = make_summary(seed, self), .is_sparse = is_sparse, .announcement = announcement});
+  const Delivery<std::byte> delivery = communicator.exchange_bytes(
+      std::move(messages), seed % 2 * kWorkloadWordCount,
+      {.summary = make_summary(seed, self), .is_sparse = is_sparse, .announcement = announcement});
   ASSERT_EQ(delivery.messages.size(), rank_count);
   ASSERT_EQ(delivery.summaries.size(), rank_count);
   for (Rank peer = 0; peer < rank_count; ++peer) {
