@@ -23,7 +23,7 @@ LOCAL_MUTANTS = [
            "if (new_block_count == 0) new_block_count = 4096;", r"round \d+ adds 4096 blocks"),
 ]
 CLUSTER_MUTANTS = [
-    Mutant("swapped_keys", "shard/lookup_plan.cpp", "return values;",
+    Mutant("swapped_keys", "shard/lookup_plan.cpp", "return values;\n}\n\n/// Like list_distinct_keys",
            "if (auto* key = std::ranges::find(values, 5000U); key + 1 < values.end() && key[1] == 5001) "
            "std::swap(key[0], key[1]);", "a lookup has no request"),
     Mutant("changed_reply", "collective/remote_calls.cpp", "append_sized_bytes(replies, *reply);",
