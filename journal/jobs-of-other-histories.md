@@ -63,4 +63,12 @@ a job that the other history has accepted, and an ID of an earlier release may b
   | the job's data is `lost` | So is that of a job whose disks have failed, or are not mounted yet. |
 
   Each would sometimes delete the record of an accepted job, to spare the repetition of a `delete`.
-- **The logs of a fork and of the later voters** can still merge if the two sides cannot reach each other when both start with the new release, and then meet in the seconds before either has rebuilt etcd. No test reaches that window.
+- **The logs of a fork and of the later voters** can still merge if the two sides cannot reach each other when both start with the new release, and then meet in the seconds before either has rebuilt etcd.
+  `test_fork_meets_the_later_voters_before_either_rebuilds_etcd` holds both rebuilds back, so that the members meet for 5 s. In two runs whose logs we read, the fork's member exited, and in one it had first applied
+  the others' entries. But none of 26 runs lost a job of either side: the fork has stored its records before, and the later voters treat its member as a damaged one. That is no proof, and no fork of several voters was tried.
+
+  | prevention | why not |
+  | --- | --- |
+  | derive a new cluster ID from the member list at the first start | A rolling upgrade needs the old ID, and a lagging voter would derive another. |
+  | let the fork's member refuse unknown peers | etcd accepts messages from any member with its cluster ID and authority, so each node would have to proxy the Raft traffic. |
+  | stop the fork's member when its node hears of the later voters | Their leader reaches the member at the same moment. |

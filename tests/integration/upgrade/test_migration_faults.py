@@ -128,19 +128,27 @@ def test_migrated_node_from_before_the_growth_erases_no_later_voter(tmp_path, sm
         assert_has_job(cluster, "job")
 
 
+def roll_back_old_node(cluster, input_file):
+    """Stops three nodes that have the job `later`, and returns node 0 and client.toml to before the growth.
+    Returns the later client.toml."""
+    start_old_release(cluster)
+    cluster.stop_processes([0], signal.SIGTERM)
+    shutil.copytree(cluster.get_machine(0), cluster.root / "image", ignore=shutil.ignore_patterns("formed-*"))
+    old_client_config = cluster.config_file.read_text()
+    cluster.start_all()
+    cluster.grow_to(3)
+    complete_old_job(cluster, "later", input_file)
+    cluster.stop_processes(range(3), signal.SIGTERM)
+    replace_directory(cluster.root / "image", cluster.get_machine(0))
+    client_config = cluster.config_file.read_text()
+    cluster.config_file.write_text(old_client_config)
+    return client_config
+
+
 def test_fork_that_has_run_with_the_old_release_meets_the_running_later_voters(tmp_path, small_input):
     """Its etcd would have their cluster ID, and its job has another placement log."""
     with MachineCluster(tmp_path, 1) as cluster:
-        start_old_release(cluster)
-        cluster.stop_processes([0], signal.SIGTERM)
-        shutil.copytree(cluster.get_machine(0), tmp_path / "image", ignore=shutil.ignore_patterns("formed-*"))
-        old_client_config = cluster.config_file.read_text()
-        cluster.start_all()
-        cluster.grow_to(3)
-        complete_old_job(cluster, "later", small_input)
-        cluster.stop_processes(range(3), signal.SIGTERM)
-        replace_directory(tmp_path / "image", cluster.get_machine(0))
-        cluster.config_file.write_text(old_client_config)
+        roll_back_old_node(cluster, small_input)
         upgrade_fork_with_later_voter_list(cluster)
         wait_until(lambda: cluster.count_rebuilds())
         cluster.run("submit", "job", small_input, "--wait")
@@ -151,6 +159,32 @@ def test_fork_that_has_run_with_the_old_release_meets_the_running_later_voters(t
         os.killpg(fork_process.pid, signal.SIGCONT)
         cluster.start_all()
         wait_for_results(cluster, "later", "job")
+
+
+@pytest.mark.parametrize("fork_job_count", [0, 3])
+def test_fork_meets_the_later_voters_before_either_rebuilds_etcd(tmp_path, small_input, fork_job_count):
+    """Both etcd clusters then have one ID, and a member with one ID."""
+    barrier_file = tmp_path / "barrier"
+    with MachineCluster(tmp_path, 1) as cluster:
+        client_config = roll_back_old_node(cluster, small_input)
+        cluster.start_processes([0])
+        names = [f"fork-{index}" for index in range(fork_job_count)]
+        wait_until(lambda: cluster.get_job_code("later", 0) == 404)
+        for name in names:
+            complete_old_job(cluster, name, small_input)
+        cluster.stop_processes([0], signal.SIGTERM)
+        cluster.config_file.write_text(client_config)
+        barrier_file.touch()
+        cluster.wrap_etcd(range(3), f"""case "$*" in *etcd-import*)
+            while [ -e "{barrier_file}" ]; do sleep 0.1; done; esac; exec etcd "$@\"""")
+        upgrade_fork(cluster)
+        os.killpg(cluster.processes[0].pid, signal.SIGSTOP)
+        cluster.start_processes([1, 2])
+        wait_until(lambda: cluster.get_job_code("later", 1) == 200)
+        os.killpg(cluster.processes[0].pid, signal.SIGCONT)
+        time.sleep(5)  # The leader of the later voters reaches the fork's member.
+        barrier_file.unlink()
+        wait_for_results(cluster, "later", *names)
 
 
 def complete_old_job_with_id(cluster, name, input_file, job_id):
