@@ -170,6 +170,7 @@ void choose_parents(const Shard& shard, const SweepGraph& graph, const RegionOpt
       add_hot_candidates(graph, chunk, row_candidates, cold_flags, candidates);
   }
   cold_flags = {};
+  graph.release_lists();
   ghosts.for_each_slot([data = candidates.data()](std::size_t slot, StateId state) {
     data[slot] = add_precedence(data[slot], state);
   });

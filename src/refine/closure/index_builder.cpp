@@ -255,6 +255,7 @@ void build_units(const SweepGraph& graph, Buffer<RegionId> regions, RegionIndex&
     for (std::uint32_t unit = 0; unit < layout.get_slices_per_rank(); ++unit)
       index.add_unit(builder.build_slice(unit));
   }
+  graph.release_lists();
   const bool is_short = index.buffer_bytes < kSourceBytesPerState * index.shard.local_state_count;
   index.buffers_all_sources = exchange.finish_sending({is_short ? 1U : 0U})[0] == 0;
   RegionBuilder builder(layout);

@@ -9,6 +9,9 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
+/// A smaller RegionIndex::buffer_bytes may be its minimum, and no spare memory.
+constexpr std::uint64_t kAmpleBytesPerState = 16;
+
 /// Propagator maximizes, so it works on complements.
 ClosureValue to_value(Radius radius) { return (kMaxRadius - radius) * kLengthUnit; }
 Radius to_radius(ClosureValue value) { return kMaxRadius - get_length(value); }
@@ -134,7 +137,8 @@ class RadiusSearch {
   std::vector<StoredBuffer<Radius>> node_radii_;  ///< By unit.
   /// By unit: the reversed edges, while they fit `spare_bytes_`.
   std::vector<KeptEdges> kept_edges_{node_radii_.size()};
-  std::uint64_t spare_bytes_ = index_.buffer_bytes;
+  std::uint64_t spare_bytes_ =
+      index_.buffer_bytes >= kAmpleBytesPerState * radii_.size() ? index_.buffer_bytes : 0;
   AdjacencyBuilder adjacency_;
   Propagator propagator_;
   Buffer<ClosureValue> values_;

@@ -84,24 +84,26 @@ Buffer<TreePosition> list_positions(const NodeLayout& layout, const PathLimits& 
   return positions;
 }
 
-/// The links of find_outer_positions. That of a member of an inner tree skips to its root.
+/// The links of find_outer_positions in 9 or 17 bytes. That of a member of an inner tree skips to its root.
 struct OuterLinks {
-  bool skips_to_root(LocalIndex index) const { return inner_positions[index].depth - 1 < kMaxTreeDepth - 1; }
-  StateId get_next(LocalIndex index) const {
-    return select_value(skips_to_root(index), inner_positions[index].root, parents[index]);
+  OuterLinks(const Shard& shard, std::span<const StateId> parents, Buffer<TreePosition> inner_positions,
+             Buffer<std::uint8_t> root_priorities)
+      : shard(shard), steps(std::move(inner_positions)), priorities(std::move(root_priorities)) {
+    for (std::size_t index = 0; index < steps.size(); ++index) {
+      const auto [root, depth] = steps[index];
+      const bool skips = depth - 1 < kMaxTreeDepth - 1;
+      steps[index] = {select_value(skips, root, parents[index]), select_value(skips, depth, 1)};
+      priorities[index] = select_value<std::uint8_t>(depth == 0, priorities[index] + 1, 0);
+    }
   }
-  StateCount get_length(LocalIndex index) const {
-    return select_value(skips_to_root(index), inner_positions[index].depth, 1);
-  }
+
   RootLink make_link(LocalIndex index) const {
-    return {get_next(index), get_length(index), shard.get_state(index),
-            inner_positions[index].depth == 0 ? priorities[index] + 1U : 0, 0};
+    return {steps[index].root, steps[index].depth, shard.get_state(index), priorities[index], 0};
   }
 
   const Shard& shard;
-  std::span<const StateId> parents;
-  std::span<TreePosition> inner_positions;
-  std::span<const std::uint8_t> priorities;
+  Buffer<TreePosition> steps;  ///< The next state, or kNoState, and its distance.
+  Buffer<std::uint8_t> priorities;
 };
 
 Buffer<TreePosition> list_root_positions(std::span<const RootLink> links) {
@@ -112,16 +114,15 @@ Buffer<TreePosition> list_root_positions(std::span<const RootLink> links) {
   return positions;
 }
 
-/// Collective. Replaces the inner positions by the outer ones, unless that would not fit the memory. Only the
+/// Collective. Replaces the `steps` by the positions, unless that would not fit the memory. Only the
 /// inner roots with children and the parents of inner roots get a link, and all other states one reply.
-bool try_join_by_targets(const OuterLinks& outer_links, const PathLimits& limits) {
+bool try_join_by_targets(OuterLinks& outer_links, const PathLimits& limits) {
   const Shard& shard = outer_links.shard;
   const NodeLayout layout(shard);
-  Buffer<StateId> targets(shard.local_state_count);
-  for (LocalIndex index{}; index < targets.size(); ++index) {
-    targets[index] = outer_links.get_next(index);
-    if (targets[index] == kNoState) targets[index] = shard.get_state(index);
-  }
+  Buffer<TreePosition>& steps = outer_links.steps;
+  Buffer<StateId> targets(limits.is_memory_short ? 0 : steps.size());
+  for (LocalIndex index{}; index < targets.size(); ++index)
+    targets[index] = steps[index].root != kNoState ? steps[index].root : shard.get_state(index);
   const LookupPlan plan(shard.rank_count, std::exchange(targets, {}), layout.get_locator());
   TargetRequests requests(shard.rank_count);
   requests.is_withheld = limits.is_memory_short ||
@@ -149,13 +150,23 @@ bool try_join_by_targets(const OuterLinks& outer_links, const PathLimits& limits
   const Buffer<TreePosition> suffixes = nodes.deliver_values<TreePosition>(node_positions);
   for (LocalIndex index{}; index < request_indexes.size(); ++index) {
     const TreePosition suffix = suffixes[request_indexes[index]];
-    outer_links.inner_positions[index] = {suffix.root, suffix.depth + outer_links.get_length(index)};
+    steps[index] = {suffix.root, suffix.depth + steps[index].depth};
   }
-  nodes.for_each_node(0, 0, shard.local_state_count,
-                      [&, position = node_positions.data()](LocalIndex index) mutable {
-                        outer_links.inner_positions[index] = *position++;
-                      });
+  nodes.for_each_node(
+      0, 0, shard.local_state_count,
+      [&, position = node_positions.data()](LocalIndex index) mutable { steps[index] = *position++; });
   return true;
+}
+
+/// Collective.
+Buffer<TreePosition> join_trees(OuterLinks outer_links, const PathLimits& limits) {
+  if (try_join_by_targets(outer_links, limits)) return std::move(outer_links.steps);
+  Buffer<RootLink> links(outer_links.steps.size());
+  for (LocalIndex index{}; index < links.size(); ++index) links[index] = outer_links.make_link(index);
+  outer_links.steps = {};
+  outer_links.priorities = {};
+  follow_paths(NodeLayout(outer_links.shard), limits, links);
+  return list_root_positions(links);
 }
 
 }  // namespace
@@ -173,18 +184,10 @@ Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<StateId> par
 Buffer<TreePosition> find_outer_positions(const Shard& shard, Buffer<StateId>& parents,
                                           Buffer<TreePosition> inner_positions,
                                           Buffer<std::uint8_t> priorities, const PathLimits& limits) {
-  const OuterLinks outer_links{shard, parents, inner_positions, priorities};
-  if (try_join_by_targets(outer_links, limits)) return inner_positions;
-  Buffer<RootLink> links(parents.size());
-  for (LocalIndex index{}; index < links.size(); ++index) links[index] = outer_links.make_link(index);
-  inner_positions = {};
-  priorities = {};
+  OuterLinks links(shard, parents, std::move(inner_positions), std::move(priorities));
   Buffer<TreePosition> positions;
-  const auto find_positions = [&] {
-    follow_paths(NodeLayout(shard), limits, links);
-    positions = list_root_positions(std::exchange(links, {}));
-  };
-  run_with_spilled_arrays(shard, limits.is_memory_short, find_positions, parents);
+  run_with_spilled_arrays(
+      shard, limits.is_memory_short, [&] { positions = join_trees(std::move(links), limits); }, parents);
   return positions;
 }
 

@@ -23,8 +23,8 @@ inline Buffer<TreePosition> find_tree_positions(const Shard& shard, Buffer<State
 }
 
 /// Collective. Joins the trees of `inner_positions` by the `parents` of their roots. The root of a state is
-/// then the inner root of highest priority among its ancestors, and perhaps itself; see RootLink. All arrays
-/// are by LocalIndex, and `parents` keeps its elements.
+/// then the inner root of highest priority among its ancestors, and perhaps itself; see RootLink.
+/// `priorities` are below 255. All arrays are by LocalIndex, and `parents` keeps its elements.
 Buffer<TreePosition> find_outer_positions(const Shard& shard, Buffer<StateId>& parents,
                                           Buffer<TreePosition> inner_positions,
                                           Buffer<std::uint8_t> priorities, const PathLimits& limits);

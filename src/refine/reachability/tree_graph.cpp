@@ -1,40 +1,18 @@
 #include "refine/reachability/tree_graph.h"
 
 #include "base/sort.h"
-#include "refine/split/sections.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
-namespace {
 
-/// Collective: one exchange. Replaces each of `arrays` by those of all ranks, in rank order.
-template <Serializable... Records>
-void announce_records(Communicator& communicator, Buffer<Records>&... arrays) {
-  Bytes bytes;
-  if (!(arrays.empty() && ...)) (append_section(bytes, std::exchange(arrays, {})), ...);
-  const Delivery<std::byte> delivery = communicator.exchange_bytes(
-      std::vector<Bytes>(communicator.get_rank_count()), 0, {.is_sparse = true, .announcement = bytes});
-  for (const Bytes& message : delivery.announcements) {
-    ByteReader reader(message);
-    const auto read_array = [&]<typename Record>(Buffer<Record>& array) {
-      Buffer<Record> records;
-      read_section(reader, records);
-      array.append(records);
-    };
-    (read_array(arrays), ...);
-  }
-}
-
-}  // namespace
-
-TreeGraph::TreeGraph(const RefineContext& context, std::uint64_t max_replicated_count)
-    : shard_(context.shard),
-      max_replicated_count_(max_replicated_count),
-      recent_pairs_(std::size_t{1} << kPairCacheBits, 0) {
-  constexpr std::uint64_t kStatesPerRecord = 4;
+TreeGraph::TreeGraph(const RefineContext& context)
+    : shard_(context.shard), recent_pairs_(std::size_t{1} << kPairCacheBits, 0) {
   constexpr std::uint64_t kMinCapacity = 256;
   const std::uint64_t max_count = context.options.batch_record_count;
-  const std::uint64_t record_count =
-      std::min<std::uint64_t>(shard_.shape.state_count / shard_.rank_count / kStatesPerRecord, max_count);
+  // With the smaller figure, the records take about 6 bytes a state.
+  const std::uint64_t state_count = shard_.shape.state_count / shard_.rank_count;
+  const std::uint64_t record_count = std::clamp(max_count, state_count / 8, state_count / 4);
+  constexpr std::uint64_t kMaxReplicatedCount = 1U << 16;  // Their announcement has 1 MB.
+  max_replicated_count_ = std::min(kMaxReplicatedCount, max_count);
   batch_size_ = record_count + std::min(kMinCapacity, max_count);
   message_capacity_ = record_count / shard_.rank_count + std::min(kMinCapacity, max_count);
 }
@@ -93,55 +71,67 @@ void TreeGraph::accept_visits(std::span<const TreeVisit> visits) {
   }
 }
 
-/// Collective: one exchange. Gives all ranks the edges that they lack, the visits and the offers.
-void TreeGraph::replicate_graph() {
-  // The visits have priority over the offers, because the depths of other trees already rely on them.
-  Buffer<Edge> edges;
-  Buffer<TreeVisit> visits;
-  Buffer<TreeVisit> offers =
-      concatenate_messages(std::exchange(offers_, Outbox<TreeVisit>(shard_.rank_count)));
-  if (is_replicated_) {
+/// Collective: one exchange. Gives all ranks the edges that they lack, the visits and the offers. Returns
+/// whether there was an offer.
+bool TreeGraph::replicate_graph() {
+  // An edge from kNoState stands for a visit, and one from its own target for an offer.
+  Buffer<Edge> records;
+  for (Buffer<TreeVisit>& message : offers_) {
+    for (const TreeVisit& offer : std::exchange(message, {})) records.push_back({offer.root, offer});
+  }
+  const bool has_edges = std::exchange(is_replicated_, true);
+  if (has_edges) {
     constexpr std::size_t kMinOfferCount = 16;
-    offers.resize(std::min(offers.size(), max_replicated_count_ / shard_.rank_count + kMinOfferCount));
+    records.resize(std::min(records.size(), max_replicated_count_ / shard_.rank_count + kMinOfferCount));
   } else {
     for (const Edge& edge : std::exchange(edges_, {})) {
-      if (edge.visit.root != kNoState) edges.push_back(edge);
+      if (edge.visit.root != kNoState) records.push_back(edge);
     }
-    for (const auto& [root, visit] : std::exchange(visits_, {})) visits.push_back(visit);
+    for (const auto& [root, visit] : std::exchange(visits_, {})) records.push_back({kNoState, visit});
   }
-  announce_records(shard_.communicator, edges, visits, offers);
-  if (!std::exchange(is_replicated_, true)) {
-    edges_ = std::move(edges);
-    sort_edges();
+  Buffer<TreeVisit> visits;
+  Buffer<TreeVisit> offers;
+  for (const Edge& record :
+       concatenate_messages(announce_records<Edge>(shard_.communicator, records).messages)) {
+    if (record.source == kNoState) {
+      visits.push_back(record.visit);
+    } else if (record.source == record.visit.root) {
+      offers.push_back(record.visit);
+    } else {
+      edges_.push_back(record);
+    }
   }
+  if (!has_edges) sort_edges();
+  // The visits come first, because the depths of other trees already rely on them.
   visits.append(offers);
   accept_visits(visits);
+  return !offers.empty();
 }
 
-unsigned TreeGraph::follow_edges(unsigned max_step_count) {
+/// Collective. Returns whether there was an offer.
+bool TreeGraph::follow_edges() {
   enum Counter { kOfferCount, kRecordCount };
-  unsigned step_count = 0;
-  while (!is_replicated_) {
+  if (is_replicated_) return replicate_graph();
+  for (bool had_offers = false;; had_offers = true) {
     std::uint64_t offer_count = 0;
     for (const Buffer<TreeVisit>& message : offers_) offer_count += message.size();
     // Following an edge replaces it by at most one offer, and an offer becomes at most one visit.
     Delivery<TreeVisit> delivery =
         exchange_records(shard_.communicator, offers_,
                          {.summary = {offer_count, offer_count + unfollowed_count_ + visits_.size()}});
+    ++exchange_count_;
+    if (sum_summaries(delivery.summaries, kOfferCount) == 0) return had_offers;
     accept_visits(concatenate_messages(std::move(delivery.messages)));
-    ++step_count;
-    if (sum_summaries(delivery.summaries, kRecordCount) <= max_replicated_count_) break;
-    if (sum_summaries(delivery.summaries, kOfferCount) == 0 || step_count >= max_step_count)
-      return step_count;
+    const bool is_small = sum_summaries(delivery.summaries, kRecordCount) <= max_replicated_count_;
+    if (is_small) replicate_graph();
+    if (is_small || is_exhausted()) return true;
   }
-  replicate_graph();
-  return step_count;
 }
 
 /// Collective: two exchanges. Advances `end` over a batch of roots, and adds their `visits`. Returns whether
 /// any rank has more.
-bool TreeGraph::fetch_visits(std::span<const TreePosition> positions, std::size_t& end,
-                             VisitMap& visits) const {
+bool TreeGraph::fetch_visits(std::span<const TreePosition> positions, std::size_t& end, VisitMap& visits) {
+  exchange_count_ += 2;
   Outbox<PackedId> requests(shard_.rank_count);
   RecentStates requested_roots(shard_.shape.state_count);
   for (std::size_t count = 0; end < positions.size() && count < batch_size_; ++end) {
@@ -165,7 +155,8 @@ bool TreeGraph::fetch_visits(std::span<const TreePosition> positions, std::size_
   return sum_summaries(delivery.summaries, 0) != 0;
 }
 
-void TreeGraph::list_visited_members(std::span<const TreePosition> positions, MemberVisitor visit_member) {
+bool TreeGraph::visit_trees(std::span<const TreePosition> positions, MemberVisitor visit_member) {
+  if (!follow_edges()) return false;
   LocalIndex index{};
   const auto list_members = [&](std::size_t end, const VisitMap& visits) {
     for (; index < end; ++index) {
@@ -183,6 +174,7 @@ void TreeGraph::list_visited_members(std::span<const TreePosition> positions, Me
   }
   visits_ = {};
   offered_roots_ = RecentStates(shard_.shape.state_count);
+  return true;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -33,8 +33,7 @@ class TreeGraph {
   /// Receives the index of a local state, and the visit of its tree.
   using MemberVisitor = absl::FunctionRef<void(LocalIndex, const TreeVisit&)>;
 
-  /// Replicates up to `max_replicated_count` edges and visits, which is equal on all ranks.
-  TreeGraph(const RefineContext& context, std::uint64_t max_replicated_count);
+  explicit TreeGraph(const RefineContext& context);
 
   /// Returns false only if it was called with the same roots before. One edge for each such pair is enough.
   bool insert_pair(StateId source, StateId target) {
@@ -50,15 +49,16 @@ class TreeGraph {
 
   void add_offer(const TreeVisit& visit);
 
-  /// Collective. Visits the offered trees, and all that the edges lead to from a visited one. Returns the
-  /// number of steps, and ends early when that reaches `max_step_count`.
-  unsigned follow_edges(unsigned max_step_count);
+  /// Collective. Visits the offered trees, and all that the edges lead to from a visited one, or fewer if
+  /// that exhausts the exchanges. Calls `visit_member` for their states, except those of `positions` whose
+  /// root is kNoState. Returns false if no rank had an offer.
+  bool visit_trees(std::span<const TreePosition> positions, MemberVisitor visit_member);
 
-  /// Collective. Calls `visit_member` for the states whose trees the last follow_edges has visited. It skips
-  /// those of `positions` whose root is kNoState.
-  void list_visited_members(std::span<const TreePosition> positions, MemberVisitor visit_member);
+  /// Whether the steps and lookups have cost about as much as the shortcuts of a DepthSearch.
+  bool is_exhausted() const { return exchange_count_ >= kMaxExchangeCount; }
 
  private:
+  static constexpr unsigned kMaxExchangeCount = 192;
   static constexpr unsigned kPairCacheBits = 14;
 
   struct Edge {
@@ -72,11 +72,12 @@ class TreeGraph {
   Rank get_home(StateId root) const;
   void sort_edges();
   void accept_visits(std::span<const TreeVisit> visits);
-  void replicate_graph();
-  bool fetch_visits(std::span<const TreePosition> positions, std::size_t& end, VisitMap& visits) const;
+  bool replicate_graph();
+  bool follow_edges();
+  bool fetch_visits(std::span<const TreePosition> positions, std::size_t& end, VisitMap& visits);
 
   const Shard& shard_;
-  std::uint64_t max_replicated_count_;
+  std::uint64_t max_replicated_count_;  ///< Of edges, visits and offers. Equal on all ranks.
   std::size_t batch_size_;
   std::size_t message_capacity_;
   Outbox<Edge> edge_outbox_{shard_.rank_count};
@@ -86,7 +87,8 @@ class TreeGraph {
   bool is_replicated_ = false;          ///< Equal on all ranks.
   RecentStates offered_roots_{shard_.shape.state_count};
   Outbox<TreeVisit> offers_{shard_.rank_count};  ///< By home.
-  VisitMap visits_;                              ///< Since the last list_visited_members.
+  VisitMap visits_;                              ///< Empty outside visit_trees.
+  unsigned exchange_count_ = 0;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

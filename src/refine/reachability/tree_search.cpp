@@ -15,9 +15,9 @@
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
-// Either limit costs about as much as the shortcuts of a DepthSearch.
-constexpr unsigned kMaxSlowPassCount = 5;  ///< A *slow* pass leaves over half of the unvisited states.
-constexpr unsigned kMaxStepCount = 192;
+/// A *slow* pass leaves over half of the unvisited states. This many cost about as much as the shortcuts of a
+/// DepthSearch.
+constexpr unsigned kMaxSlowPassCount = 5;
 /// The sweeps of a pass. Together they cost about as much as following the parents.
 constexpr unsigned kMaxLevelCount = 3;
 /// After this many slow passes, another one is followed by the parents even if the sweeps reach an entry.
@@ -59,21 +59,21 @@ class TreeSearch {
         [&] {
           find_entries();
           find_edges();
+          graph_.release_lists();
           trees_.finish_edges();
         },
         parents_);
     depths_.assign(positions_.size(), kUnvisitedDepth);
     StateCount old_count = shard_.shape.state_count;
+    visit_trees();
     for (unsigned slow_pass_count = 0;;) {
-      visit_trees();
       Buffer<std::uint8_t> is_unvisited(graph_.get_slot_count());
       const std::optional<StateCount> unvisited_count = publish_unvisited_flags(is_unvisited);
       if (!unvisited_count) return {};
       if (*unvisited_count == 0) return {std::move(depths_), true};
       const bool is_slow = *unvisited_count > std::exchange(old_count, *unvisited_count) / 2;
       slow_pass_count += is_slow ? 1 : 0;
-      if (slow_pass_count > kMaxSlowPassCount || step_count_ >= kMaxStepCount)
-        return {std::move(depths_), false};
+      if (slow_pass_count > kMaxSlowPassCount || trees_.is_exhausted()) return {std::move(depths_), false};
       const LevelOutcome outcome = visit_levels(std::move(is_unvisited));
       if (outcome == LevelOutcome::kFinished) return finish_search();
       if (outcome == LevelOutcome::kNoEntry || (is_slow && slow_pass_count > kSlowPassesBeforeParents))
@@ -144,18 +144,21 @@ class TreeSearch {
     depths_[index] = std::min(depths_[index], depth);
   }
 
-  /// Visits an unvisited state by itself. Returns whether it is an entry.
-  bool visit_state(LocalIndex index, SearchDepth depth) {
-    lower_depth(index, depth);
-    if (is_entry_[index] == 0) return false;
-    trees_.add_offer({positions_[index].root, shard_.get_state(index), depth});
-    return true;
+  /// Collective. Visits each unvisited state whose element of `offers` is not 0, and then the trees that this
+  /// has entered. Returns whether there was any.
+  bool accept_offers(std::span<const SearchDepth> offers) {
+    for (LocalIndex index{}; index < depths_.size(); ++index) {
+      if (offers[index] == 0 || depths_[index] != kUnvisitedDepth) continue;
+      lower_depth(index, offers[index]);
+      if (is_entry_[index] != 0)
+        trees_.add_offer({positions_[index].root, shard_.get_state(index), offers[index]});
+    }
+    return visit_trees();
   }
 
   /// Collective. A member that was visited by itself is lowered too, so that its children are deeper.
-  void visit_trees() {
-    step_count_ += trees_.follow_edges(kMaxStepCount - step_count_);
-    trees_.list_visited_members(positions_, [&](LocalIndex index, const TreeVisit& visit) {
+  bool visit_trees() {
+    return trees_.visit_trees(positions_, [&](LocalIndex index, const TreeVisit& visit) {
       lower_depth(index, shard_.get_state(index) == visit.entry
                              ? SearchDepth{visit.depth}
                              : add_depths(visit.get_root_depth(), positions_[index].depth));
@@ -217,8 +220,9 @@ class TreeSearch {
     return offer_count;
   }
 
-  /// Collective: two exchanges a level.
+  /// Collective: two exchanges a level that reaches no entry.
   LevelOutcome visit_levels(Buffer<std::uint8_t> is_unvisited) {
+    shard_.report_step({"searching the trees"});
     Buffer<SearchDepth> offers;
     for (unsigned level = 0; level < kMaxLevelCount; ++level) {
       offers.assign(graph_.get_slot_count(), 0);
@@ -227,12 +231,7 @@ class TreeSearch {
           std::span(offers), [](SearchDepth left, SearchDepth right) { return std::max(left, right); },
           {offer_count});
       if (sum_summaries(summaries, 0) == 0) return LevelOutcome::kFinished;
-      bool has_entry = false;
-      for (LocalIndex index{}; index < depths_.size(); ++index) {
-        if (offers[index] != 0 && depths_[index] == kUnvisitedDepth)
-          has_entry |= visit_state(index, offers[index]);
-      }
-      if (is_true_on_any_rank(shard_.communicator, has_entry)) return LevelOutcome::kEntry;
+      if (accept_offers(offers)) return LevelOutcome::kEntry;
     }
     return LevelOutcome::kNoEntry;
   }
@@ -240,17 +239,15 @@ class TreeSearch {
   /// Collective. Visits each state that has a visited ancestor. That passes a tree whose root is far behind
   /// the state at which the search has entered it, or is unreachable.
   void follow_parents() {
+    graph_.release_lists();
     Buffer<SearchDepth> offers;
     run_with_spilled_arrays(
-        shard_, is_memory_short_, [&] { offers = find_ancestor_offers(); }, positions_);
-    for (LocalIndex index{}; index < offers.size(); ++index) {
-      if (offers[index] != kUnvisitedDepth && depths_[index] == kUnvisitedDepth)
-        visit_state(index, offers[index]);
-    }
+        shard_, is_memory_short_, [&] { offers = find_ancestor_offers(); }, positions_, is_entry_);
+    accept_offers(offers);
   }
 
   /// Collective. Returns for each state the depth of its nearest visited ancestor plus its distance from
-  /// that.
+  /// that, or 0 if it has none.
   Buffer<SearchDepth> find_ancestor_offers() {
     Buffer<RootLink> links(depths_.size());
     for (LocalIndex index{}; index < links.size(); ++index) {
@@ -264,7 +261,7 @@ class TreeSearch {
         depths_);
     Buffer<SearchDepth> offers(links.size());
     std::ranges::transform(links, offers.begin(), [](const RootLink& link) -> SearchDepth {
-      return link.root_priority != 0 ? SearchDepth{link.distance} : kUnvisitedDepth;
+      return link.root_priority != 0 ? SearchDepth{link.distance} : 0;
     });
     return offers;
   }
@@ -280,9 +277,7 @@ class TreeSearch {
   Buffer<SearchDepth> depths_;
   Buffer<std::uint8_t> is_entry_;
   Bitmap has_new_visits_{shard_.chunks.size()};  ///< By chunk, since its last make_offers.
-  TreeGraph trees_{context_,
-                   std::min<std::uint64_t>(limits_.max_gathered_count, context_.options.batch_record_count)};
-  unsigned step_count_ = 0;
+  TreeGraph trees_{context_};
 };
 
 }  // namespace

@@ -103,6 +103,12 @@ class SweepGraph {
     });
   }
 
+  /// Frees the memory that list_targets, for_each_target and for_each_patch reuse.
+  void release_lists() const {
+    lister_ = {};
+    patch_rows_ = {};
+  }
+
   /// The size of the rows that are in memory, and of the ghosts.
   std::uint64_t get_memory_bytes() const {
     return row_memory_bytes_ + target_pages_.get_memory_bytes() + ghosts_.get_memory_bytes();

@@ -1,5 +1,7 @@
 #include "refine/sweep/target_lists.h"
 
+#include <numeric>
+
 #include "base/sort.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -31,6 +33,9 @@ HWY_INLINE void fill_rows(std::uint16_t* rows, std::size_t count, std::uint16_t 
 template <bool kSelects>
 HWY_INLINE void list_changes(const DeltaRows& part, std::size_t first, std::size_t end,
                              TargetLister& lister) {
+  lister.added_slots.resize(end - first + kGroupSize);
+  lister.dropped_slots.resize(end - first + kGroupSize);
+  lister.change_counts.resize(end - first + 1);
   Slot* HWY_RESTRICT added = lister.added_slots.data();
   Slot* HWY_RESTRICT dropped = lister.dropped_slots.data();
   std::uint64_t* HWY_RESTRICT counts = lister.change_counts.data();
@@ -39,7 +44,7 @@ HWY_INLINE void list_changes(const DeltaRows& part, std::size_t first, std::size
   const DeltaRows rows = part;
   std::uint32_t added_count = 0;
   std::uint32_t dropped_count = 0;
-  counts[first] = 0;
+  *counts = 0;
   for (std::size_t patch = first; patch < end; ++patch) {
     added[added_count] = rows.targets[patch];
     dropped[dropped_count] = rows.get_removed_target(patch);
@@ -47,7 +52,7 @@ HWY_INLINE void list_changes(const DeltaRows& part, std::size_t first, std::size
                    static_cast<unsigned>(!kSelects || is_target_selected[patch]);
     dropped_count += static_cast<unsigned>(rows.has_flag(patch, kDropsTarget)) &
                      static_cast<unsigned>(!kSelects || is_removal_selected[rows.removals[patch]]);
-    counts[patch + 1] = pack_pair(added_count, dropped_count);
+    *++counts = pack_pair(added_count, dropped_count);
   }
   std::fill_n(dropped + dropped_count, 2, kNoSlot);
 }
@@ -80,42 +85,44 @@ HWY_INLINE void list_rows(const DeltaRows& part, std::uint32_t symbol_count,
   std::uint32_t count = lists.offsets.back();
   const std::size_t row_count = part.references.size();
   lists.offsets.resize(1 + part.first_row + row_count);
-  lister.added_slots.resize(part.targets.size() + kGroupSize);
-  lister.dropped_slots.resize(part.targets.size() + kGroupSize);
-  lister.change_counts.resize(part.targets.size() + 1);
-  if (kListsAllRows) list_changes<true>(part, 0, part.targets.size(), lister);
   std::uint32_t* HWY_RESTRICT offsets = lists.offsets.data();
   const std::uint16_t* references = part.references.data();
   const std::uint16_t* patch_counts = part.patch_counts.data();
-  const Slot* added = lister.added_slots.data();
-  const Slot* dropped = lister.dropped_slots.data();
-  const std::uint64_t* change_counts = lister.change_counts.data();
-  std::size_t end_patch = 0;
-  constexpr std::size_t kRowsPerResize = 64;
-  for (std::size_t first = 0; first < row_count; first += kRowsPerResize) {
-    lists.slots.resize(count + kRowsPerResize * symbol_count + kGroupSize);
-    lists.rows.resize(lists.slots.size());
+  const auto append_row = [&](std::size_t index, const std::uint64_t* change_counts) HWY_ATTR {
+    const std::uint64_t earlier_changes = *change_counts;
+    const std::uint64_t changes = change_counts[patch_counts[index]] - earlier_changes;
+    const std::size_t reference = references[index];
+    const std::uint32_t inherited = offsets[reference - (reference != 0 ? 1 : 0)];
     Slot* slots = lists.slots.data();
     std::uint16_t* rows = lists.rows.data();
-    const std::size_t end = std::min(first + kRowsPerResize, row_count);
-    for (std::size_t index = first, row = part.first_row + first; index < end; ++index, ++row) {
-      const std::size_t first_patch = std::exchange(end_patch, end_patch + patch_counts[index]);
-      if (kListsAllRows || is_row_listed[row]) {
-        if (!kListsAllRows) list_changes<false>(part, first_patch, end_patch, lister);
-        const std::uint64_t earlier_changes = change_counts[first_patch];
-        const std::uint64_t changes = change_counts[end_patch] - earlier_changes;
-        const std::size_t reference = references[index];
-        const std::uint32_t inherited = offsets[reference - (reference != 0 ? 1 : 0)];
-        Slot* output = copy_inherited(slots + inherited, offsets[reference] - inherited,
-                                      dropped + get_low(earlier_changes), get_low(changes), slots + count);
-        std::size_t position = 0;
-        do {
-          simd::StoreU(simd::LoadU(kListTag, added + get_high(earlier_changes) + position), kListTag,
-                       output + position);
-        } while ((position += simd::Lanes(kListTag)) < get_high(changes));
-        const auto size = static_cast<std::uint32_t>(output - (slots + count)) + get_high(changes);
-        fill_rows(rows + count, size, static_cast<std::uint16_t>(row));
-        count += size;
+    const Slot* added = lister.added_slots.data() + get_high(earlier_changes);
+    Slot* output = copy_inherited(slots + inherited, offsets[reference] - inherited,
+                                  lister.dropped_slots.data() + get_low(earlier_changes), get_low(changes),
+                                  slots + count);
+    std::size_t position = 0;
+    do {
+      simd::StoreU(simd::LoadU(kListTag, added + position), kListTag, output + position);
+    } while ((position += simd::Lanes(kListTag)) < get_high(changes));
+    const auto size = static_cast<std::uint32_t>(output - (slots + count)) + get_high(changes);
+    fill_rows(rows + count, size, static_cast<std::uint16_t>(part.first_row + index));
+    count += size;
+  };
+  constexpr std::size_t kRowsPerBatch = 64;
+  for (std::size_t index = 0, patch = 0; index < row_count;) {
+    lists.slots.resize(count + kRowsPerBatch * symbol_count + kGroupSize);
+    lists.rows.resize(lists.slots.size());
+    const std::size_t end = std::min(index + kRowsPerBatch, row_count);
+    const std::size_t first_patch = patch;
+    if (kListsAllRows)
+      list_changes<true>(part, patch, std::accumulate(patch_counts + index, patch_counts + end, patch),
+                         lister);
+    for (; index < end; patch += patch_counts[index++]) {
+      const std::size_t row = part.first_row + index;
+      if (kListsAllRows) {
+        append_row(index, &lister.change_counts[patch - first_patch]);
+      } else if (is_row_listed[row]) {
+        list_changes<false>(part, patch, patch + patch_counts[index], lister);
+        append_row(index, lister.change_counts.data());
       }
       offsets[row + 1] = count;
     }
