@@ -65,4 +65,7 @@ Up to four lanes from the first hash on, each for a 32nd of the votes, saved two
 ## What stands in the way
 Most rounds of a large rule set are not narrow. At 500 million states, 11 of the 16 rounds of B still took four exchanges in the split, because they make more blocks than all ranks can receive.
 A wide round with a closure has eight dependent exchanges: four in the split, the changes, and three passes. A path hash needs a doubling step for each factor of two in the length of a counter.
-On the 100 machines, the rounds now took 14.7 s, of which 11.9 s passed until the last rank arrived: what remains is mostly processor time and its tail, not the operations.
+
+B with 2 billion states on 400 machines took 141 operations in 17 rounds, and 24.9 and 26.0 s in two runs. 0.5.0 took 160 in 16 rounds and 61 s on other, busier machines, so the times do not compare.
+An almost empty exchange cost 25 to 60 ms there, and 20 of the 25 s passed until the last rank arrived: a step takes about five times the processor time of its median rank.
+So what remains is processor time and its tail, not the operations. The five path hashes took 3.1 s, of which 1.2 s were their first steps, which list the targets of all states.
