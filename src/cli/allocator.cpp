@@ -61,6 +61,9 @@ void purge_free_memory() { mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0
 void disable_decay() {
   ssize_t no_decay = -1;
   mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &no_decay, sizeof no_decay);
+  // It would have no deadline, so every free of a large block would wake it.
+  bool has_background_thread = false;
+  mallctl("background_thread", nullptr, nullptr, &has_background_thread, sizeof has_background_thread);
 }
 
 /// Touching one byte can make a whole huge page resident, which no allocation has announced. A small limit
