@@ -28,9 +28,9 @@ constexpr unsigned kThreadCount = 2;
 void ignore_progress(StateNumber /*state_count*/) {}
 
 SegmentReceipt make_receipt(ByteSpan segment) {
-  const auto [summary, digest, hash, min_state, max_state, state_hash, position_hash] =
-      validate_input_segment(segment, kShape, kHashKey);
-  return {summary.range.first_state, summary.range.get_end_state(), digest, hash, "token"};
+  const ValidSegment valid = validate_input_segment(segment, kShape, kHashKey);
+  const auto& range = valid.summary.range;
+  return {range.first_state, range.get_end_state(), valid.digest, valid.hash, "token"};
 }
 
 ResultPiece attach_digest(const Piece& piece) {
