@@ -9,10 +9,9 @@ namespace dfamin {
 /// its speed.
 [[gnu::always_inline]] inline void prefetch_ahead(const void* element) {
   constexpr std::uintptr_t kDistanceBytes = 2048;
+  const std::uintptr_t address = reinterpret_cast<std::uintptr_t>(element) + kDistanceBytes;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): pointer arithmetic must not leave the array.
-  __builtin_prefetch(
-      reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(element) + kDistanceBytes), /*rw=*/0,
-      /*locality=*/1);
+  __builtin_prefetch(reinterpret_cast<const void*>(address), /*rw=*/0, /*locality=*/1);
 }
 
 }  // namespace dfamin

@@ -124,8 +124,10 @@ void SweepPartition::add_keys(const Chunk& chunk, std::span<const std::uint64_t>
   std::array<SweepKey, kBatchSize> batch;
   // A store to a key may alias any member, but no local variable.
   const SweepHash hash = keys.get_hash();
-  const auto [blocks, radii, exponents, weights] =
-      std::tuple(states_.blocks.data(), radii_.data(), weight_exponents_.data(), weights_.data());
+  const BlockId* const blocks = states_.blocks.data();
+  const Radius* const radii = radii_.data();
+  const std::uint8_t* const exponents = weight_exponents_.data();
+  const StateCount* const weights = weights_.data();
   for (SweepKey& key : batch) key.source = static_cast<CompactRank>(shard_.rank);
   for (std::uint32_t first_row = 0; first_row < chunk.state_count; first_row += kBatchSize) {
     const std::size_t row_count = std::min<std::size_t>(kBatchSize, chunk.state_count - first_row);
