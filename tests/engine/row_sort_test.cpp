@@ -85,7 +85,7 @@ TEST_P(RowSortTest, ThinnedSampleHasEachQuantileWithinOneRowForEachRank) {
       builder.append_row(rows, row);
     const PieceQueue thinned = gather_sample(
         context, thin_sample(context, std::move(builder).take_queue(), order, kSpacing, space), space);
-    EXPECT_NEAR(thinned.get_row_count(), sample.get_row_count() / kSpacing, kRankCount);
+    EXPECT_NEAR(kSpacing * thinned.get_row_count(), sample.get_row_count(), kRankCount * kSpacing);
     std::uint64_t index = 0;
     sort_queue(context, thinned, order, [&](const RowSet& set, std::span<const std::uint32_t> indexes) {
       for (const std::uint32_t row : indexes)
