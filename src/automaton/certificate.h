@@ -24,7 +24,8 @@
 //
 // JumpRule::kPathHash.
 //
-//     successor_value(x, l) = value(target of x on lanes[l].symbol, lanes[l].next_lane)
+//     symbol(x, l)          = lanes[l].symbol, or addend(x) % symbol_count if that is kAddendSymbol
+//     successor_value(x, l) = value(target of x on symbol(x, l), lanes[l].next_lane)
 //     result_t(x)           = the tuple of successor_value(x, l) for all lanes l
 //
 // If x is open, each successor_value(x, l) is present, and each value(x, l) that is present equals
@@ -49,6 +50,8 @@ inline constexpr std::uint64_t kPathHashMultiplier = 0x124BA4B3B91364E;
 
 inline constexpr std::uint64_t kDistanceLengthUnit = std::uint64_t{1} << 32;
 inline constexpr std::uint32_t kMaxLaneCount = 32;
+/// As a PathLane::symbol, it gives each block a symbol of its own.
+inline constexpr std::uint32_t kAddendSymbol = UINT32_MAX;
 /// A state has at most this many ancestors: one for each round in which the remainder of a block always
 /// retains its number, and then one for each halving of the block.
 inline constexpr std::uint32_t kMaxLineageDepth = 128;

@@ -8,6 +8,7 @@
 
 #include "generate/generator.h"
 #include "refine/jumps/distance_equation.h"
+#include "refine/jumps/jump_schedule.h"
 #include "tests/engine/simulated_job.h"
 
 namespace dfamin {
@@ -20,6 +21,8 @@ constexpr std::uint32_t kMaxRoundCount = 100;
 constexpr std::uint64_t kMaxOperationCount = 3000;
 /// Scales the schedule down to small inputs.
 constexpr RefineOptions kEagerOptions{.rounds_per_jump = 64};
+/// With those options, all kinds of jump are overdue from this round on.
+constexpr std::uint32_t kFirstOverdueRound = 4 * kEagerOptions.rounds_per_jump;
 
 Automaton shuffle_states(const Automaton& input, RandomEngine& random) {
   std::vector<StateId> numbers(input.shape.state_count);
@@ -36,7 +39,8 @@ Automaton shuffle_states(const Automaton& input, RandomEngine& random) {
 }
 
 /// Returns the checkpoint of a job, which must equal that of a job on one rank.
-Checkpoint check_short_job(const Automaton& input, StateId minimal_state_count) {
+Checkpoint check_short_job(const Automaton& input, StateId minimal_state_count,
+                           std::uint32_t max_round_count = kMaxRoundCount) {
   SimulatedJob single(input, 1, 1);
   single.run_epoch(kEagerOptions);
   SimulatedJob job(input, kRankCount, 2);
@@ -44,14 +48,15 @@ Checkpoint check_short_job(const Automaton& input, StateId minimal_state_count) 
   const Checkpoint& result = job.get_checkpoint();
   EXPECT_EQ(result.progress.block_count, minimal_state_count);
   EXPECT_EQ(result.progress.numbering_digest, single.get_checkpoint().progress.numbering_digest);
-  EXPECT_LE(result.progress.round, kMaxRoundCount);
+  EXPECT_LE(result.progress.round, max_round_count);
   EXPECT_LE(job.get_operation_count(), kMaxOperationCount);
   return result;
 }
 
-Checkpoint check_family(const GeneratorOptions& options) {
+Checkpoint check_family(const GeneratorOptions& options, std::uint32_t max_round_count = kMaxRoundCount) {
   const std::unique_ptr<Generator> generator = make_generator(options);
-  return check_short_job(generator->generate_automaton(), generator->get_minimal_state_count());
+  return check_short_job(generator->generate_automaton(), generator->get_minimal_state_count(),
+                         max_round_count);
 }
 
 TEST(Jumps, ShortenRuleSetsInEveryNumbering) {
@@ -117,13 +122,108 @@ TEST(Jumps, ResolveChainsOfManyLengthsTogether) {
   EXPECT_EQ(check_short_job(chains, chains.shape.state_count).quotient.rules.size(), 1);
 }
 
-TEST(Jumps, AreNotAttemptedOnLayersWithRandomEdges) {
-  SimulatedJob job(
-      make_generator({.family = "layered", .state_count = 12'000, .symbol_count = 16, .depth = 600})
-          ->generate_automaton(),
-      2, 1);
-  job.run_epoch(kEagerOptions);
-  EXPECT_TRUE(job.get_checkpoint().quotient.rules.empty());
+/// Only state 0 has a label.
+Automaton build_automaton(StateId state_count, std::uint32_t symbol_count,
+                          const std::function<StateId(StateId state, std::uint32_t symbol)>& get_target) {
+  Automaton automaton = allocate_rows(state_count, symbol_count);
+  automaton.rows.labels[0] = 1;
+  for (StateId state = 0; state < state_count; ++state) {
+    for (std::uint32_t symbol = 0; symbol < symbol_count; ++symbol)
+      automaton.rows.get_row(state)[symbol] = get_target(state, symbol) % state_count;
+  }
+  return automaton;
+}
+
+/// A cyclic counter. Its last symbol doubles it, and so soon leaves only the pairs {i, i + state_count / 2}.
+/// In each pair, a random one of the `step_symbol_count` others adds 1, and the rest loop.
+Automaton make_doubled_counter(std::uint32_t step_symbol_count) {
+  constexpr StateId kPairCount = 2 * kDepth + 1;
+  return build_automaton(2 * kPairCount, step_symbol_count + 1, [&](StateId state, std::uint32_t symbol) {
+    if (symbol == step_symbol_count) return 2 * state;
+    return mix_bits(state % kPairCount) % step_symbol_count == symbol ? state + 1 : state;
+  });
+}
+
+TEST(Jumps, FollowTheSymbolThatKeepsASmallBlockApart) {
+  RandomEngine random(1);
+  for (const std::uint32_t step_symbol_count : {1, 3, 70}) {
+    SCOPED_TRACE(step_symbol_count);
+    const Automaton counter = make_doubled_counter(step_symbol_count);
+    check_short_job(counter, counter.shape.state_count);
+    check_short_job(shuffle_states(counter, random), counter.shape.state_count);
+  }
+}
+
+// Symbol 0 swaps the members of each pair, and symbol 1 merges them.
+TEST(Jumps, IgnoreASymbolThatStaysInItsBlock) {
+  const Automaton counter = build_automaton(2 * kDepth, 3, [](StateId state, std::uint32_t symbol) {
+    return std::array<StateId, 3>{state + kDepth, narrow_cast(mix_bits(state % kDepth) % kDepth),
+                                  state + 1}[symbol];
+  });
+  check_short_job(counter, counter.shape.state_count);
+}
+
+// Each block could follow either direction, and all must take the same.
+TEST(Jumps, BreakTiesBetweenSymbolsAlikeInAllBlocks) {
+  constexpr StateId kStateCount = 4 * kDepth + 2;
+  check_short_job(build_automaton(kStateCount, 3,
+                                  [](StateId state, std::uint32_t symbol) {
+                                    return std::array{2 * state, state + 1, state + kStateCount - 1}[symbol];
+                                  }),
+                  kStateCount);
+}
+
+TEST(Jumps, SelectTheSameSymbolsAfterACrash) {
+  const Automaton input = make_doubled_counter(3);
+  SimulatedJob undisturbed(input, 1, 1);
+  undisturbed.run_epoch(kEagerOptions);
+  const Checkpoint& expected = undisturbed.get_checkpoint();
+  SimulatedJob job(input, kRankCount, 2);
+  job.schedule_commit_crashes(expected.quotient.rules.at(0).round);
+  RefineOptions options = kEagerOptions;
+  options.batch_record_count = 1024;
+  std::uint64_t resumed_count = 0;
+  while (!job.run_epoch(options, /*operation_limit=*/UINT64_MAX)) {
+    resumed_count += job.get_checkpoint().jump_progress.link_kind == LinkKind::kPathHashes;
+    job.change_membership();
+  }
+  EXPECT_GT(resumed_count, 0);
+  EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
+}
+
+// The layers fail both probes. Distances make a block of each, in which one symbol merges no states.
+TEST(Jumps, RunOnLayersWithRandomEdgesOnlyOnceTheyAreOverdue) {
+  const Checkpoint result =
+      check_family({.family = "layered", .state_count = 20 * kDepth, .symbol_count = 16, .depth = kDepth},
+                   kFirstOverdueRound + kMaxRoundCount);
+  EXPECT_EQ(result.quotient.rules.at(0).round, kFirstOverdueRound);
+}
+
+TEST(Jumps, AreNotOverdueShortlyBeforeTheEnd) {
+  const Checkpoint result =
+      check_family({.family = "layered", .state_count = 8000, .symbol_count = 16, .depth = 400}, 401);
+  EXPECT_GT(result.progress.round, kFirstOverdueRound);
+  EXPECT_TRUE(result.quotient.rules.empty());
+}
+
+// Round 0 gives nine states in ten their own block. The others form a cycle, whose periodic labels stop a
+// closure.
+TEST(Jumps, ForecastTheRoundsAfterTheSweepsFromTheirLateRate) {
+  constexpr StateId kCycleLength = 10'000;
+  Automaton input = build_automaton(10 * kCycleLength, 2, [](StateId state, std::uint32_t symbol) {
+    return state >= kCycleLength ? state + 1
+           : symbol == 0         ? (state + 1) % kCycleLength
+           : state == 0          ? kCycleLength
+                                 : state;
+  });
+  std::iota(&input.rows.labels[kCycleLength], input.rows.labels.end(), 3);
+  for (StateId state = 1; state < kCycleLength; state += 2) input.rows.labels[state] = 2;
+  SimulatedJob job(input, 2, 1);
+  job.run_epoch({.min_swept_state_count = 0, .max_sweep_round_count = 2});
+  const Checkpoint& result = job.get_checkpoint();
+  ASSERT_EQ(result.sweep_schedule.first_index_round, 2);
+  ASSERT_FALSE(get_jumps(result).empty());
+  EXPECT_LE(result.progress.round, 2 * kMaxRoundCount);
 }
 
 TEST(Jumps, AreNotDueForAFewHundredRounds) {
@@ -138,20 +238,28 @@ TEST(Jumps, AreNotDueForAFewHundredRounds) {
   }
 }
 
-// Layers of two states pass the probes, but defeat both rules.
-TEST(Jumps, WaitTwiceAsLongAfterEachFailure) {
-  SimulatedJob job(make_generator({.family = "layered",
-                                   .state_count = 2 * kDepth,
-                                   .symbol_count = 2,
-                                   .reduction = 1,
-                                   .depth = kDepth})
-                       ->generate_automaton(),
-                   1, 1);
+/// Layers of two states pass the probes, but defeat all kinds.
+Checkpoint minimize_narrow_layers(StateId depth) {
+  SimulatedJob job(
+      make_generator(
+          {.family = "layered", .state_count = 2 * depth, .symbol_count = 2, .reduction = 1, .depth = depth})
+          ->generate_automaton(),
+      1, 1);
   job.run_epoch(kEagerOptions);
-  const Checkpoint& result = job.get_checkpoint();
+  return job.get_checkpoint();
+}
+
+TEST(Jumps, WaitTwiceAsLongAfterEachFailure) {
+  const Checkpoint result = minimize_narrow_layers(kDepth);
   ASSERT_GE(result.quotient.rules.size(), 3);
   EXPECT_LE(result.quotient.rules.size(),
             2 + std::bit_width(result.progress.round / kEagerOptions.rounds_per_jump));
+}
+
+TEST(Jumps, RepeatEachKindThatHasFailed) {
+  const Checkpoint result = minimize_narrow_layers(3 * kDepth);
+  for (const JumpKind kind : {JumpKind::kDistance, JumpKind::kSymbolHash, JumpKind::kBlockHash})
+    EXPECT_GE(std::ranges::count(result.quotient.rules, kind, get_kind), 2);
 }
 
 // A counter that counts up and down, times a toggle. Only the start has a label.

@@ -128,6 +128,22 @@ TEST(EquationsTest, LanesFollowAWord) {
   expect_verdict(proof, "output state 1, a target of output state 0, has no value in lane 0");
 }
 
+// The equivalent states 1 and 2 have the target 0 on symbol 0, and the target 3 on symbol 1.
+TEST(EquationsTest, MembersOfABlockFollowTheSymbolOfItsAddend) {
+  Proof proof = claim_minimal(make_automaton({{0, 1, 2}, {1, 0, 3}, {1, 0, 3}, {2, 3, 3}}),
+                              {{}, {0, 0}, {1, 1}, {0, 0}});
+  proof.rules = {{1, JumpRule::kPathHash, {{kAddendSymbol, 0}}}};
+  set_record(proof, 0, {1, kValue, 0, 5});
+  expect_verdict(proof, "equal signatures");
+  // A child's own addend counts only from the round after its birth.
+  set_record(proof, 2, {1, kAddend, 0, 1});
+  expect_verdict(proof, "equal signatures");
+  set_record(proof, 1, {1, kAddend, 0, kPathHashModulus - 2});
+  expect_verdict(proof, "output state 3, a target of output state");
+  set_record(proof, 3, {1, kValue, 0, 6});
+  expect_verdict(proof, "equal signatures");
+}
+
 // Otherwise the equation of some cycle would have more than one solution.
 TEST(EquationsTest, PathHashMultiplierIsPrimitiveRoot) {
   std::uint64_t rest = kPathHashModulus - 1;

@@ -97,7 +97,7 @@ class ForgerySearch {
     if (const std::uint32_t choice = draw_below(16); choice < 6) {
       proof.lineage[state] = {draw_below(proof.lineage.size()), draw_below(rule.round + 2)};
     } else if (choice == 6 && !rule.lanes.empty()) {
-      rule.lanes[lane] = {draw_below(proof.output.shape.symbol_count), draw_below(rule.lanes.size())};
+      rule.lanes[lane] = draw_lane(random_, proof.output.shape.symbol_count, rule.lanes.size());
     } else if (choice < 10) {
       if (!records.empty()) records.erase(records.begin() + draw_below(records.size()));
     } else if (choice < 13) {

@@ -147,7 +147,12 @@ class MutationTest : public testing::Test {
       Automaton input = generate_automaton(random_, 60);
       for (Label& label : input.rows.labels) label %= 2;
       Proof proof = build_proof(input, draw_rules(random_), random_());
-      if (proof.output.shape.symbol_count <= 4 && proof.lineage.size() >= 10 && !proof.rules.empty())
+      // The further symbol of delay_proof would change the symbols that the addends select.
+      const bool has_fixed_symbols = std::ranges::all_of(proof.rules, [](const RoundRule& rule) {
+        return std::ranges::count(rule.lanes, kAddendSymbol, &PathLane::symbol) == 0;
+      });
+      if (proof.output.shape.symbol_count <= 4 && proof.lineage.size() >= 10 && !proof.rules.empty() &&
+          has_fixed_symbols)
         return proof;
     }
   }

@@ -4,6 +4,8 @@
 #include <set>
 #include <unordered_set>
 
+#include "tests/verify/naive_refinement.h"
+
 namespace dfamin {
 namespace {
 
@@ -81,7 +83,8 @@ bool has_valid_rules(const Proof& proof) {
   std::uint32_t previous_round = 0;
   return std::ranges::all_of(proof.rules, [&](const RoundRule& rule) {
     const auto is_valid_lane = [&](PathLane lane) {
-      return lane.symbol < proof.output.shape.symbol_count && lane.next_lane < rule.lanes.size();
+      return (lane.symbol < proof.output.shape.symbol_count || lane.symbol == kAddendSymbol) &&
+             lane.next_lane < rule.lanes.size();
     };
     const bool has_valid_lanes = rule.rule == JumpRule::kDistance
                                      ? rule.lanes.empty()
@@ -180,8 +183,10 @@ class MinimalityChecker {
     if (rule == proof_.rules.end()) return {};
     const std::span<const StateId> targets = proof_.output.rows.get_row(state);
     Signature result;
-    for (const auto [symbol, next_lane] : rule->lanes) {
-      const auto value = find_record(targets[symbol], rule->round, RecordKind::kValue, next_lane);
+    for (const PathLane lane : rule->lanes) {
+      const std::uint64_t addend = find_record(state, rule->round, RecordKind::kAddend).value_or(0);
+      const auto value =
+          find_record(follow_lane(targets, lane, addend), rule->round, RecordKind::kValue, lane.next_lane);
       record_violation(kSuccessorPresence, !value);
       result.push_back(value.value_or(0));
     }

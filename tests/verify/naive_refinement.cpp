@@ -48,16 +48,20 @@ class Refinement {
  private:
   std::uint32_t draw_below(std::size_t limit) { return random_() % limit; }
   std::uint64_t draw_distance() { return draw_below(9) * kDistanceLengthUnit + draw_below(3); }
-  const Parameters& get_parameters(StateId state) const { return parameters_[blocks_[state]]; }
+  const Parameters& get_parameters(StateId state) const { return parameters_[parameter_blocks_[state]]; }
+  StateId get_successor(StateId state, PathLane lane) const {
+    return follow_lane(output_.rows.get_row(state), lane, get_parameters(state).addend);
+  }
 
   void draw_lanes(RoundRule& rule) {
     rule.lanes.resize(draw_below(2) == 0 ? 1 : 1 + draw_below(draw_below(16) == 0 ? kMaxLaneCount : 3));
     for (PathLane& lane : rule.lanes)
-      lane = {draw_below(output_.shape.symbol_count), draw_below(rule.lanes.size())};
+      lane = draw_lane(random_, output_.shape.symbol_count, rule.lanes.size());
   }
 
   void draw_parameters(const RoundRule& rule) {
     const std::vector<StateCount> sizes = count_members(blocks_);
+    parameter_blocks_ = blocks_;
     parameters_.assign(blocks_.size(), {});
     for (StateId block = 0; block < blocks_.size(); ++block) {
       if (sizes[block] == 0) continue;
@@ -106,7 +110,7 @@ class Refinement {
     for (; values[state][lane] == UINT64_MAX; lane = rule.lanes[lane].next_lane) {
       values[state][lane] = kOnPath;
       path.emplace_back(state, lane);
-      state = output_.rows.get_row(state)[rule.lanes[lane].symbol];
+      state = get_successor(state, rule.lanes[lane]);
     }
     const auto extend_value = [&](StateId source, Uint128 value) -> std::uint64_t {
       return (get_parameters(source).addend + kPathHashMultiplier * value) % kPathHashModulus;
@@ -172,8 +176,8 @@ class Refinement {
   void record_values(const RoundRule& rule, const Values& values) {
     std::vector<std::uint32_t> needed_lanes(blocks_.size());
     for (StateId state = 0; state < blocks_.size(); ++state) {
-      for (const auto [symbol, next_lane] : rule.lanes)
-        needed_lanes[blocks_[output_.rows.get_row(state)[symbol]]] |= 1U << next_lane;
+      for (const PathLane lane : rule.lanes)
+        needed_lanes[blocks_[get_successor(state, lane)]] |= 1U << lane.next_lane;
     }
     for (StateId block = 0; block < blocks_.size(); ++block) {
       for (std::uint16_t lane = 0; blocks_[block] == block && lane < values[block].size(); ++lane) {
@@ -190,13 +194,19 @@ class Refinement {
   std::mt19937& random_;
   bool has_faults_;
   std::vector<StateId> blocks_;
-  std::vector<Parameters> parameters_;  ///< By block, for the current round.
+  std::vector<StateId> parameter_blocks_;  ///< Before the last round with a rule.
+  std::vector<Parameters> parameters_;     ///< By block, for that round.
 };
 
 }  // namespace
 
 void refine_output(Proof& proof, std::mt19937& random, bool has_faults) {
   Refinement(proof, random, has_faults).run_rounds();
+}
+
+PathLane draw_lane(std::mt19937& random, std::uint32_t symbol_count, std::size_t lane_count) {
+  const std::uint32_t symbol = random() % (symbol_count + 1);
+  return {symbol < symbol_count ? symbol : kAddendSymbol, static_cast<std::uint32_t>(random() % lane_count)};
 }
 
 std::uint64_t raise_to_power(std::uint64_t base, std::uint64_t exponent) {

@@ -11,6 +11,14 @@ namespace dfamin {
 /// minimal.
 void refine_output(Proof& proof, std::mt19937& random, bool has_faults = false);
 
+/// Returns a lane for a rule with `lane_count` lanes. Its symbol may be kAddendSymbol.
+PathLane draw_lane(std::mt19937& random, std::uint32_t symbol_count, std::size_t lane_count);
+
+/// Returns the element of `targets` that `lane` leads a state with `addend` to.
+inline StateId follow_lane(std::span<const StateId> targets, PathLane lane, std::uint64_t addend) {
+  return targets[lane.symbol == kAddendSymbol ? addend % targets.size() : lane.symbol];
+}
+
 /// Modulo kPathHashModulus.
 std::uint64_t raise_to_power(std::uint64_t base, std::uint64_t exponent);
 

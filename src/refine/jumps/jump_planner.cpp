@@ -1,9 +1,9 @@
 #include "refine/jumps/jump_planner.h"
 
 #include "base/record_codec.h"
+#include "refine/jumps/block_symbols.h"
 #include "refine/jumps/distances.h"
 #include "refine/jumps/exact_depths.h"
-#include "refine/jumps/jump_schedule.h"
 #include "refine/jumps/path_hashes.h"
 #include "refine/jumps/probes.h"
 #include "refine/search/saved_progress.h"
@@ -14,11 +14,13 @@ namespace {
 
 /// A distance jump is skipped if it would lose this fraction of the next round's blocks.
 constexpr std::uint64_t kLostShare = 3;
-/// The path hash is tried first if the last round created at most this many blocks, of this mean size. Its
+/// kSymbolHash is tried first if the last round created at most this many blocks, of this mean size. Its
 /// probe ignores smaller blocks.
 constexpr std::uint64_t kMaxPeriodicBlockCount = 16;
 constexpr StateCount kLargeBlockSize = 32;
 constexpr std::uint32_t kProbedPathLength = 10;
+/// kBlockHash is tried first if the blocks are below this size, and otherwise only once it is overdue.
+constexpr StateCount kBlockHashSizeLimit = 256;
 /// The partition and the arrays of compute_exact_depths. Its patches get the rest of the memory.
 constexpr std::uint64_t kDepthBytesPerState = 96;
 constexpr std::uint64_t kDepthBytesPerPatch = 8;
@@ -29,21 +31,30 @@ std::uint64_t count_newest_blocks(const Checkpoint& checkpoint) {
 
 /// Collective.
 bool can_distances_help(const JumpScope& scope) {
-  return count_lost_blocks(scope) * kLostShare < count_newest_blocks(scope.context.checkpoint) ||
-         scope.context.options.jump_mode == JumpMode::kForced;
+  return count_lost_blocks(scope) * kLostShare < count_newest_blocks(scope.context.checkpoint);
 }
 
 /// Collective. Distances tell chains apart. They do little for a periodic structure, which shows in few,
-/// large new blocks. After a failure, the other rule comes first.
-bool prefers_path_hash(const JumpScope& scope) {
-  const Checkpoint& checkpoint = scope.context.checkpoint;
-  const std::span<const RoundRule> jumps = get_jumps(checkpoint);
-  if (!jumps.empty() && has_failed(scope.context, jumps.back()))
-    return jumps.back().rule == JumpRule::kDistance;
-  const std::uint64_t block_count = count_newest_blocks(checkpoint);
-  return block_count <= kMaxPeriodicBlockCount &&
-         all_reduce_value(scope.shard.communicator, scope.list_newest_members().size()) >=
-             kLargeBlockSize * block_count;
+/// large new blocks, or for chains that the rounds have already cut into small blocks.
+std::vector<JumpKind> list_due_kinds(const JumpScope& scope) {
+  const std::uint64_t block_count = count_newest_blocks(scope.context.checkpoint);
+  std::vector kinds{JumpKind::kDistance, JumpKind::kSymbolHash};
+  if (block_count <= kMaxPeriodicBlockCount &&
+      all_reduce_value(scope.shard.communicator, scope.list_newest_members().size()) >=
+          kLargeBlockSize * block_count)
+    std::ranges::reverse(kinds);
+  if (has_small_blocks(scope, kBlockHashSizeLimit)) kinds.insert(kinds.begin(), JumpKind::kBlockHash);
+  demote_failed_kinds(scope.context, kinds);
+  return kinds;
+}
+
+std::vector<std::uint32_t> list_failed_symbols(const RefineContext& context) {
+  std::vector<std::uint32_t> symbols;
+  for (const RoundRule& jump : get_jumps(context.checkpoint)) {
+    if (get_kind(jump) == JumpKind::kSymbolHash && has_failed(context, jump))
+      symbols.push_back(jump.lanes[0].symbol);
+  }
+  return symbols;
 }
 
 /// Collective.
@@ -173,40 +184,46 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
   } else if (is_forced()) {
     release_memory();
     jump = try_forced_jump(scope, begin_jump);
+  } else if (const std::vector<JumpKind> kinds = list_overdue_kinds(context_); !kinds.empty()) {
+    release_memory();
+    jump = try_jumps(scope, kinds, /*uses_probes=*/false, begin_jump);
   }
   const bool is_due = !jump && !is_forced() && is_jump_due(scope);
   if (is_due) {
     release_memory();
-    jump = try_both_rules(scope, begin_jump);
+    jump = try_jumps(scope, list_due_kinds(scope), /*uses_probes=*/true, begin_jump);
   }
   const bool has_jumped = jump.has_value();
   if (jump) apply_jump(*std::move(jump), round);
   spilled_holders.restore_arrays();
 
   // Only now, because the checkpoints within a jump must repeat this check.
-  std::uint64_t interval = is_forced() ? 1 + number / 4 : get_check_interval(checkpoint);
-  if (is_due && !has_jumped) interval = std::max<std::uint64_t>(interval, number);
-  checkpoint.next_jump_check_round = saturate_to_32_bits(number + interval);
+  checkpoint.next_jump_check_round = saturate_to_32_bits(
+      is_forced() ? std::uint64_t{number} + 1 + number / 4 : plan_next_check(context_, is_due, has_jumped));
 }
 
 std::optional<JumpPlanner::Jump> JumpPlanner::try_forced_jump(const JumpScope& scope, BeginJump begin_jump) {
+  constexpr std::array kKinds{JumpKind::kDistance, JumpKind::kSymbolHash, JumpKind::kDistance,
+                              JumpKind::kBlockHash};
   const std::uint64_t choice =
       mix_bits(fold_pair(context_.checkpoint.progress.round, scope.first_newest_block));
-  if (choice % 2 != 0) return try_path_hash_jump(scope, begin_jump);
-  return try_distance_jump(scope, begin_jump);
+  return try_jumps(scope, {&kKinds[choice % kKinds.size()], 1}, /*uses_probes=*/false, begin_jump);
 }
 
-std::optional<JumpPlanner::Jump> JumpPlanner::try_both_rules(const JumpScope& scope, BeginJump begin_jump) {
-  const bool starts_with_hash = prefers_path_hash(scope);
-  if (auto jump =
-          starts_with_hash ? try_path_hash_jump(scope, begin_jump) : try_distance_jump(scope, begin_jump))
-    return jump;
-  return starts_with_hash ? try_distance_jump(scope, begin_jump) : try_path_hash_jump(scope, begin_jump);
+std::optional<JumpPlanner::Jump> JumpPlanner::try_jumps(const JumpScope& scope,
+                                                        std::span<const JumpKind> kinds, bool uses_probes,
+                                                        BeginJump begin_jump) {
+  for (const JumpKind kind : kinds) {
+    if (auto jump = kind == JumpKind::kDistance ? try_distance_jump(scope, uses_probes, begin_jump)
+                                                : try_path_hash_jump(scope, kind, uses_probes, begin_jump))
+      return jump;
+  }
+  return std::nullopt;
 }
 
-std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope& scope,
+std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope& scope, bool uses_probes,
                                                                 BeginJump begin_jump) {
-  if (!can_distances_help(scope)) return std::nullopt;
+  if (uses_probes && !can_distances_help(scope)) return std::nullopt;
   const Shard& shard = scope.shard;
   const std::uint64_t search_bytes_per_state =
       exact_depths_ ? 0
@@ -246,17 +263,22 @@ JumpPlanner::Jump JumpPlanner::solve_distance_jump(const JumpScope& scope) {
   return jump;
 }
 
-std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope& scope,
+std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope& scope, JumpKind kind,
+                                                                 bool uses_probes,
                                                                  BeginJump begin_jump) const {
   Buffer<std::uint32_t> block_sizes =
       saturate_counts(scope.look_up_blocks<StateCount>(scope.get_block_sizes(), 1));
-  const std::optional<std::uint32_t> symbol =
-      is_forced() ? find_path_symbol(scope, block_sizes, 2, 1)
-                  : find_path_symbol(scope, block_sizes, kLargeBlockSize, kProbedPathLength);
-  if (!symbol) return std::nullopt;
+  const bool has_one_symbol = kind == JumpKind::kSymbolHash;
+  const bool probes_path = uses_probes && has_one_symbol;
+  const PathProbe probe(scope, block_sizes, probes_path ? kLargeBlockSize : 2);
+  const Buffer<std::uint32_t> ranking = probe.rank_symbols(list_failed_symbols(context_));
+  if (probes_path && !probe.has_path(ranking[0], kProbedPathLength)) return std::nullopt;
   begin_jump(kJumpBytesPerState);
+  Buffer<std::uint32_t> symbols = has_one_symbol ? Buffer<std::uint32_t>(block_sizes.size(), ranking[0])
+                                                 : select_block_symbols(scope, block_sizes, ranking);
   scope.shard.report_step({"jump"});
-  return Jump{JumpRule::kPathHash, *symbol, compute_path_hashes(scope, std::move(block_sizes), *symbol)};
+  return Jump{JumpRule::kPathHash, has_one_symbol ? ranking[0] : kAddendSymbol,
+              compute_path_hashes(scope, std::move(block_sizes), std::move(symbols))};
 }
 
 void JumpPlanner::save_jump(const Jump& jump) const {

@@ -2,7 +2,7 @@
 
 #include "refine/certificate/certificate_recorder.h"
 #include "refine/jumps/jump_columns.h"
-#include "refine/jumps/jump_scope.h"
+#include "refine/jumps/jump_schedule.h"
 #include "refine/jumps/state_depths.h"
 #include "refine/rounds/fingerprints.h"
 #include "refine/rounds/rank_partition.h"
@@ -44,11 +44,14 @@ class JumpPlanner {
 
   std::uint32_t get_next_check_round() const;
   bool is_forced() const { return context_.options.jump_mode == JumpMode::kForced; }
-  // These return nothing if a probe shows that the jump would not help.
+  // These return nothing if a probe shows that the jump would not help, or if the depths exceed
+  // kMaxJumpLength.
   std::optional<Jump> try_forced_jump(const JumpScope& scope, BeginJump begin_jump);
-  std::optional<Jump> try_distance_jump(const JumpScope& scope, BeginJump begin_jump);
-  std::optional<Jump> try_path_hash_jump(const JumpScope& scope, BeginJump begin_jump) const;
-  std::optional<Jump> try_both_rules(const JumpScope& scope, BeginJump begin_jump);
+  std::optional<Jump> try_jumps(const JumpScope& scope, std::span<const JumpKind> kinds, bool uses_probes,
+                                BeginJump begin_jump);
+  std::optional<Jump> try_distance_jump(const JumpScope& scope, bool uses_probes, BeginJump begin_jump);
+  std::optional<Jump> try_path_hash_jump(const JumpScope& scope, JumpKind kind, bool uses_probes,
+                                         BeginJump begin_jump) const;
   Jump solve_distance_jump(const JumpScope& scope);
   void save_jump(const Jump& jump) const;
   void apply_jump(Jump jump, const JumpRound& round) const;

@@ -42,7 +42,15 @@ struct JumpScope {
     return shard.placement.locate_state(edges.get_state(position)).index;
   }
 
-  /// Collective. `values` is indexed as by BlockLayout::locate_block. Returns the element of each local
+  /// Collective. `values` is indexed as by BlockLayout::locate_block. Returns the element of each of
+  /// `blocks`.
+  template <Serializable Value>
+  Buffer<Value> look_up_block_values(std::span<const Value> values, std::span<const StateId> blocks) const {
+    return look_up_values(shard.communicator, values, blocks,
+                          [&](StateId block) { return partition.get_layout().locate_block(BlockId(block)); });
+  }
+
+  /// Collective. `values` is as for look_up_block_values. Returns the element of each local
   /// state's block, or `leaf_value` if the state is unreachable or its size class is kLeaf.
   template <Serializable Value>
   Buffer<Value> look_up_blocks(std::span<const Value> values, Value leaf_value) const {
@@ -55,9 +63,7 @@ struct JumpScope {
         members.push_back(index);
         blocks.push_back(member.block);
       });
-      const Buffer<Value> found = look_up_values(shard.communicator, values, blocks, [&](StateId block) {
-        return partition.get_layout().locate_block(BlockId(block));
-      });
+      const Buffer<Value> found = look_up_block_values(values, blocks);
       for (std::size_t offset = 0; offset < members.size(); ++offset)
         results[members[offset]] = found[offset];
     }

@@ -1,5 +1,7 @@
 #include "refine/jumps/probes.h"
 
+#include <numeric>
+
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
 namespace {
 
@@ -152,52 +154,80 @@ std::uint64_t count_lost_blocks(const JumpScope& scope) {
   return all_reduce_value(scope.shard.communicator, lost_count);
 }
 
-std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope,
-                                              std::span<const std::uint32_t> block_sizes,
-                                              StateCount min_block_size, std::uint32_t path_length) {
-  Bitmap is_open(block_sizes.size());
+bool has_small_blocks(const JumpScope& scope, StateCount size_limit) {
+  constexpr std::uint64_t kLargeShare = 8;
+  const auto are_few_large = [&](std::span<const StateId> sizes, StateCount min_size) {
+    const auto count_sizes = [&](StateCount limit) -> std::uint64_t {
+      return std::ranges::count_if(sizes, [&](StateId size) { return size >= limit; });
+    };
+    const std::vector<Summary> counts =
+        exchange_summaries(scope.shard.communicator, {count_sizes(size_limit), count_sizes(min_size)});
+    return sum_summaries(counts, 0) * kLargeShare < sum_summaries(counts, 1);
+  };
+  Buffer<LocalIndex> members = scope.list_newest_members();
+  sample_states(scope.shard, members);
+  Buffer<StateId> parents;
+  for (const LocalIndex index : members)
+    parents.push_back(scope.partition.get_state_block(index).parent_block);
+  return are_few_large(scope.look_up_block_values(scope.get_block_sizes(), parents), 1) &&
+         are_few_large(scope.look_up_blocks<StateId>(scope.get_block_sizes(), 1), 2);
+}
+
+PathProbe::PathProbe(const JumpScope& scope, std::span<const std::uint32_t> block_sizes,
+                     StateCount min_block_size)
+    : scope_(scope), is_open_(block_sizes.size()), newest_members_(scope.list_newest_members()) {
   for (LocalIndex index{}; index < block_sizes.size(); ++index) {
     if (block_sizes[index] >= min_block_size &&
         !scope.is_newest(scope.partition.get_state_block(index).block))
-      is_open.set_bit(index);
+      is_open_.set_bit(index);
   }
-  Buffer<LocalIndex> frontier = scope.list_newest_members();
-  sample_states(scope.shard, frontier);
-  Buffer<StateCount> symbol_counts(scope.shard.shape.symbol_count, 0);
-  visit_runs(scope, frontier, [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId) {
+  sample_states(scope.shard, newest_members_);
+  newest_members_.shrink_to_fit();
+}
+
+Buffer<std::uint32_t> PathProbe::rank_symbols(std::span<const std::uint32_t> failed_symbols) const {
+  Buffer<StateCount> symbol_counts(scope_.shard.shape.symbol_count, 0);
+  visit_runs(scope_, newest_members_, [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId) {
     std::uint32_t count = 0;
     for (std::uint32_t position = run.first; position < run.end; ++position)
-      count += is_open.test_bit(scope.get_source(edges, position)) ? 1 : 0;
+      count += is_open_.test_bit(scope_.get_source(edges, position)) ? 1 : 0;
     const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
     for_each_bit(symbols.mask, symbols.first_symbol,
                  [&](std::size_t symbol) { symbol_counts[symbol] += count; });
   });
   Buffer<KeyedCount> counts;
   for (const StateCount count : symbol_counts) counts.push_back({to_id(counts.size()), count});
-  // Ties go to another symbol in each round.
-  std::uint64_t best = 0;
-  const std::uint64_t salt = mix_bits(scope.first_newest_block);
-  for (const KeyedCount pair : sum_by_key(scope.shard, std::move(counts))) {
-    best = std::max(
-        best, pack_pair(saturate_to_32_bits(pair.get_low()), narrow_cast(pair.get_high()) ^ get_low(salt)));
-  }
-  const std::uint32_t symbol =
-      get_low(all_reduce_value(scope.shard.communicator, best, std::ranges::max)) ^ get_low(salt);
+  for (const KeyedCount pair :
+       all_gather_records<KeyedCount>(scope_.shard.communicator, sum_by_key(scope_.shard, std::move(counts))))
+    symbol_counts[pair.get_high()] = pair.get_low();
 
+  const auto get_priority = [&](std::uint32_t symbol) {
+    // Ties go to another symbol in each round.
+    return std::tuple(symbol_counts[symbol] != 0, std::ranges::count(failed_symbols, symbol) == 0,
+                      symbol_counts[symbol], symbol ^ get_low(mix_bits(scope_.first_newest_block)));
+  };
+  Buffer<std::uint32_t> ranking(symbol_counts.size());
+  std::iota(ranking.begin(), ranking.end(), 0);
+  std::ranges::sort(ranking, std::greater{}, get_priority);
+  return ranking;
+}
+
+bool PathProbe::has_path(std::uint32_t symbol, std::uint32_t length) const {
+  Buffer<LocalIndex> frontier{std::span<const LocalIndex>(newest_members_)};
   const auto extend_paths = [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId) {
     const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
     const std::uint64_t bit = symbol - symbols.first_symbol;
     if (bit >= kSymbolsPerMask || (symbols.mask >> bit & 1) == 0) return;
     for (std::uint32_t position = run.first; position < run.end; ++position) {
-      if (const LocalIndex source = scope.get_source(edges, position); is_open.test_bit(source))
+      if (const LocalIndex source = scope_.get_source(edges, position); is_open_.test_bit(source))
         frontier.push_back(source);
     }
   };
-  for (std::uint32_t level = 0; level < path_length; ++level) {
-    visit_runs(scope, std::exchange(frontier, {}), extend_paths);
-    if (!sample_states(scope.shard, frontier)) return std::nullopt;
+  for (std::uint32_t level = 0; level < length; ++level) {
+    visit_runs(scope_, std::exchange(frontier, {}), extend_paths);
+    if (!sample_states(scope_.shard, frontier)) return false;
   }
-  return symbol;
+  return true;
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

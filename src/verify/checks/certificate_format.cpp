@@ -22,7 +22,7 @@ void check_rules(std::span<const RoundRule> rules, std::uint32_t symbol_count) {
                  lanes.size(), kMaxLaneCount);
     }
     for (const auto [symbol, next_lane] : lanes) {
-      if (symbol < symbol_count && next_lane < lanes.size()) continue;
+      if ((symbol < symbol_count || symbol == kAddendSymbol) && next_lane < lanes.size()) continue;
       fail_check("the rule of round {} has symbol {} and next_lane {}, expected less than {} and {}", round,
                  symbol, next_lane, symbol_count, lanes.size());
     }

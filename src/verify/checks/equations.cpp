@@ -117,11 +117,18 @@ inline void EquationCheck::evaluate_distance(Equation equation, Blocks blocks) {
   results_[row.get_slot(rule)] = hasher_.hash_result(/*lane=*/0, result);
 }
 
+std::uint64_t EquationCheck::find_addend(Equation equation) const {
+  const Blocks blocks = find_blocks(rows_[equation.row_index].node_index, equation.rule);
+  return find_record(forest_, blocks.before, {equation.rule, RecordKind::kAddend}).value;
+}
+
 inline std::uint64_t EquationCheck::find_successor_value(Equation equation, std::uint32_t lane,
-                                                         const NodeHandle* targets) {
+                                                         const RowWindow<NodeHandle>& window) {
   const auto [row_index, rule] = equation;
-  const auto [symbol, next_lane] = rules_[rule].lanes[lane];
-  const std::uint32_t target = targets[symbol] & ~kHasDistance;
+  auto [symbol, next_lane] = rules_[rule].lanes[lane];
+  if (symbol == kAddendSymbol) [[unlikely]]
+    symbol = narrow_cast(find_addend(equation) % window.symbol_count);
+  const std::uint32_t target = window.get_targets(row_index)[symbol] & ~kHasDistance;
   Successor& last = successors_[(rule * (kMaxLaneCount + 1) + lane) % successors_.size()];
   if (last.target == target && last.rule == rule && last.lane == lane) return last.value;
   const std::uint32_t round = rules_[rule].round;
@@ -136,21 +143,21 @@ inline std::uint64_t EquationCheck::find_successor_value(Equation equation, std:
   return successor.value;
 }
 
-inline void EquationCheck::hash_successor_values(Equation equation, const NodeHandle* targets) {
+inline void EquationCheck::hash_successor_values(Equation equation, const RowWindow<NodeHandle>& window) {
   LinearHash hash;
   for (std::uint32_t lane = 0; lane < rules_[equation.rule].lanes.size(); ++lane)
-    hash = hash + hasher_.hash_result(lane, find_successor_value(equation, lane, targets));
+    hash = hash + hasher_.hash_result(lane, find_successor_value(equation, lane, window));
   results_[rows_[equation.row_index].get_slot(equation.rule)] = hash;
 }
 
-inline void EquationCheck::check_path_hashes(Equation equation, const NodeHandle* targets) {
+inline void EquationCheck::check_path_hashes(Equation equation, const RowWindow<NodeHandle>& window) {
   const auto [row_index, rule] = equation;
   const auto [before, after] = find_blocks(rows_[row_index].node_index, rule);
   if (after != rows_[row_index].node_index) return;  // The round precedes its birth.
   const std::uint64_t addend = find_record(forest_, before, {rule, RecordKind::kAddend}).value;
   for (std::uint32_t lane = 0; lane < rules_[rule].lanes.size(); ++lane) {
     const FoundRecord own = find_record(forest_, after, {rule, RecordKind::kValue, lane});
-    const std::uint64_t expected = extend_path_hash(addend, find_successor_value(equation, lane, targets));
+    const std::uint64_t expected = extend_path_hash(addend, find_successor_value(equation, lane, window));
     if (((own.value ^ expected) & own.presence_mask) != 0) {
       fail_check("equation of round {}: output state {} has path hash {:#x} in lane {}, expected {:#x}",
                  rules_[rule].round, forest_.nodes[after].block, own.value, lane, expected);
@@ -169,10 +176,8 @@ void EquationCheck::check_window(const RowWindow<NodeHandle>& window, std::span<
     blocks_.push_back(find_blocks(rows_[row_index].node_index, rule));
   for (std::size_t index = 0; index < blocks_.size(); ++index)
     evaluate_distance(distance_equations_[index], blocks_[index]);
-  for (const Equation equation : path_equations_)
-    hash_successor_values(equation, window.get_targets(equation.row_index));
-  for (const Equation equation : recorded_path_equations_)
-    check_path_hashes(equation, window.get_targets(equation.row_index));
+  for (const Equation equation : path_equations_) hash_successor_values(equation, window);
+  for (const Equation equation : recorded_path_equations_) check_path_hashes(equation, window);
 }
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::verify

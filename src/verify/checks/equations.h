@@ -68,9 +68,11 @@ class EquationCheck {
   void find_greatest_distances(const RowWindow<NodeHandle>& window);
   void evaluate_distance(Equation equation, Blocks blocks);
   void select_equations();
-  void hash_successor_values(Equation equation, const NodeHandle* targets);
-  void check_path_hashes(Equation equation, const NodeHandle* targets);
-  std::uint64_t find_successor_value(Equation equation, std::uint32_t lane, const NodeHandle* targets);
+  void hash_successor_values(Equation equation, const RowWindow<NodeHandle>& window);
+  void check_path_hashes(Equation equation, const RowWindow<NodeHandle>& window);
+  std::uint64_t find_successor_value(Equation equation, std::uint32_t lane,
+                                     const RowWindow<NodeHandle>& window);
+  std::uint64_t find_addend(Equation equation) const;
   Blocks find_blocks(std::uint32_t node_index, std::uint32_t rule) const;
 
   std::span<const RoundRule> rules_;

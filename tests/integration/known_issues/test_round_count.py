@@ -3,16 +3,18 @@
 from support.known_issues import expect_failure, require_promise
 from support.small_automata import write_columns
 
-MAX_ROUND_COUNT = 3 * 1024  # A jump is due after 1,024 plain rounds.
+MAX_ROUND_COUNT = 5 * 1024  # Each kind of jump has run soon after round 4,096.
 
 
 @expect_failure()
-def test_counter_whose_blocks_have_two_members_is_finished_by_a_jump(dfamin, tmp_path):
-    """The symbols are "add 1" and "double". Only the first separates the states i and i + count / 2."""
-    count = 40_002
-    path = write_columns(tmp_path / "counter.dfa", (state == 0 for state in range(count)),
-                         ((state + 1) % count for state in range(count)),
-                         (2 * state % count for state in range(count)))
+def test_small_blocks_that_two_symbols_keep_apart_are_finished_by_a_jump(dfamin, tmp_path):
+    """Two involutions take turns along a cycle, so neither has a direction. The third symbol merges pairs."""
+    count = 40_004
+    states = range(count)
+    path = write_columns(tmp_path / "dihedral.dfa", (state == 0 for state in states),
+                         (state ^ 1 for state in states),
+                         ((((state + 1) ^ 1) - 1) % count for state in states),
+                         ((2 * state - state % 2) % count for state in states))
     report = dfamin.run_json("minimize", path, "-o", tmp_path / "minimal.dfa")
     assert report["minimal_state_count"] == count
     require_promise(report["round"] <= MAX_ROUND_COUNT, f"{report['round']} rounds")
