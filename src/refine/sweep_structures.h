@@ -19,7 +19,7 @@ class SweepStructures {
   /// The result is valid until release_memory.
   const SweepGraph& get_graph();
 
-  /// The same pointer jumping serves build_regions.
+  /// Joins the trees of the regions, which build_regions then uses.
   SpanningForest build_spanning_forest();
 
   /// Loads the regions of the checkpoint if it has any. Otherwise a resumable job starts to store them.

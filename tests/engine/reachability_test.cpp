@@ -364,18 +364,20 @@ TEST(ReachabilityTest, SearchesTheTreesOfARuleSetWithoutAFallback) {
   }
 }
 
-// The rows that set a flag of the product inherit that transition from rows of other trees.
-TEST(ReachabilityTest, SearchesTheTreesOfAProductInFewOperations) {
-  const Automaton input = make_generator({.family = "product",
-                                          .state_count = 200'000,
-                                          .symbol_count = 16,
-                                          .depth = 20,
-                                          .numbering = StateNumbering::kHashed})
-                              ->generate_automaton();
+// Each column is a tree: all its states lead to its first one. The last one also leads to the next column.
+TEST(ReachabilityTest, SearchesAChainOfTreesWithoutAnExchangeForEach) {
+  constexpr StateId kColumnCount = 1000;
+  constexpr StateId kColumnSize = 40;
+  RandomEngine random(1);
+  const Automaton input = make_columns(
+      random, kColumnCount, kColumnSize, 8, [&](StateId layer, StateId column, auto get_state, auto row) {
+        std::ranges::fill(row, get_state(0, column));
+        row[0] = layer + 1 < kColumnSize ? get_state(layer + 1, column) : get_state(0, column + 1);
+      });
   const OperationCounts counts =
       check_search(input, kRankCount, /*shares_memory=*/false, {.min_swept_state_count = 0});
   EXPECT_FALSE(counts.has_resumable_search);
-  EXPECT_LE(counts.reachability, 48);
+  EXPECT_LE(counts.reachability, 45);
 }
 
 // A copy has no predecessor, so it must not become the parent of a state of the counter.

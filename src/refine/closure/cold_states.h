@@ -22,8 +22,8 @@ struct ColdStates {
   /// The distinct predecessors of a cold state, which has at least one. 0 for a hot state.
   Buffer<std::uint8_t> edge_counts;
   /// Of a cold state, the predecessor that has the most predecessors itself, then the smallest; among those
-  /// that precede the state, if there are any. kNoState for the start, if that is a fork, or if any
-  /// predecessor is hot and has a predecessor.
+  /// that precede the state, if there are any. kNoState for the start, if that predecessor is a fork, or if
+  /// any one is hot. A predecessor without predecessors is the last choice, and does not count as hot.
   Buffer<StateId> parents;
   Buffer<std::uint8_t> weight_exponents;  ///< See Regions::get_weight_exponents.
   /// The bit width of the number of distinct predecessors, or kStartDegreeWidth for the start.

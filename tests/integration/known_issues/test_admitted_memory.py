@@ -58,12 +58,7 @@ def write_large_rule_set(_, path):
     path.write_bytes(encode_shard(Records(1, 0, 0, [(0, rule) for rule in range(5_000_000)], [(0, 0, 0)])))
 
 
-@expect_failure("the peak of a job's memory depends on the order of its allocations")
-@pytest.mark.parametrize("write_input, node_count, thread_count", [
-    (write_labelled_cycle, 1, 2), (write_strided_cycle, 1, 2), (write_cycle_with_unreachable_copies, 2, 1),
-    (write_deep_rule_set, 1, 2), (write_product, 1, 32), (write_large_rule_set, 1, 1)])
-def test_job_completes_on_the_least_memory(dfamin, start_small_cluster, tmp_path, write_input, node_count,
-                                           thread_count):
+def check_completion(dfamin, start_small_cluster, tmp_path, write_input, node_count, thread_count):
     path = tmp_path / ("input.shard" if write_input is write_large_rule_set else "input.dfa")
     write_input(dfamin, path)
     cluster = start_small_cluster(node_count, estimate_limit_mib(dfamin, path, node_count), thread_count)
@@ -77,6 +72,20 @@ def test_job_completes_on_the_least_memory(dfamin, start_small_cluster, tmp_path
 
     status = poll_until(get_final_status, JOB_TIMEOUT_SECONDS, interval_seconds=1)
     require_promise(status and status["state"] == "complete", status and status["recoveries"])
+
+
+@expect_failure("the peak of a job's memory depends on the order of its allocations")
+@pytest.mark.parametrize("write_input, node_count, thread_count", [
+    (write_labelled_cycle, 1, 2), (write_strided_cycle, 1, 2),
+    (write_deep_rule_set, 1, 2), (write_product, 1, 32), (write_large_rule_set, 1, 1)])
+def test_job_completes_on_the_least_memory(dfamin, start_small_cluster, tmp_path, write_input, node_count,
+                                           thread_count):
+    check_completion(dfamin, start_small_cluster, tmp_path, write_input, node_count, thread_count)
+
+
+def test_job_with_unreachable_states_completes_on_the_least_memory(dfamin, start_small_cluster, tmp_path):
+    check_completion(dfamin, start_small_cluster, tmp_path, write_cycle_with_unreachable_copies,
+                     node_count=2, thread_count=1)
 
 
 @expect_failure("admission counts only the nodes that hold their leases")
