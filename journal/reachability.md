@@ -246,4 +246,4 @@ What failed, or was not built:
 - **The peak memory** under the budget stayed at 62 with links compacted in place, and with smaller slices (54 more exchanges). It was the conversion of the
   links into positions, and a leaner one gave 60. A cache before the lookup of the target nodes then gave 58, and was not kept.
 
-What is left: the regions' cycles cost two more doublings (20 exchanges), and a small graph of roots could be searched on one rank.
+What is left: the regions' cycles cost two more doublings (20 exchanges). [The graph of trees](tree-graph.md) has since replaced the passes and the shared doubling.
