@@ -33,18 +33,18 @@ bool have_diverged(const VoterList& own, const VoterList& other) {
 class UnwrittenStates {
  public:
   static std::optional<VoterDiscovery::State> find_state(const NodeConfig& config) {
-    const std::lock_guard lock(mutex_);
-    return states_[config.data_directory];
+    const std::lock_guard lock(mutex);
+    return states[config.data_directory];
   }
 
   static void set_state(const NodeConfig& config, std::optional<VoterDiscovery::State> state) {
-    const std::lock_guard lock(mutex_);
-    states_[config.data_directory] = std::move(state);
+    const std::lock_guard lock(mutex);
+    states[config.data_directory] = std::move(state);
   }
 
  private:
-  static inline std::mutex mutex_;
-  static inline std::map<std::filesystem::path, std::optional<VoterDiscovery::State>> states_;
+  static inline std::mutex mutex;
+  static inline std::map<std::filesystem::path, std::optional<VoterDiscovery::State>> states;
 };
 
 bool is_data_read_only(const NodeConfig& config) try {
