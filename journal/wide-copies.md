@@ -40,6 +40,15 @@ segments, and each is read once for all nodes that lack it. The same pass restor
 `estimate` grows by 4 to 5% for 2 billion states of `ids` or `product` on 40 and 400 nodes, and by 10 to 15% in a sharded numbering. A complete job takes twice the disk space.
 The 13.7 GB of that `ids` are 34 MB a node on 400. By the rates of earlier traces, their copy would take about 4 s from a job that runs for over 60 s. That was not measured.
 
+Thirty jobs of 4,000 states, one after another, on 48 nodes that shared three cores of a busy machine. The new program also had the other changes of this release.
+A delay of the input's copy, so that such jobs end before it, gained nothing beyond the noise, and was dropped.
+
+| three alternating runs | median seconds of a job | processor seconds a job, on all nodes |
+| --- | --- | --- |
+| 0.5.0 | 0.57, 0.46, 0.47 | 0.60, 0.61, 0.58 |
+| now | 0.64, 0.52, 0.65 | 0.85, 0.76, 0.83 |
+| with a delay of 1 s | 0.50, 0.59, 0.64 | 0.71, 0.82, 0.83 |
+
 ## What remains
 
 **The copy follows the acknowledgment.** Until it is complete, a chosen minority still destroys the data, and `fully_redundant` is false. Closing that interval is possible, but not for free: by the
