@@ -2,7 +2,7 @@
 
 ## Problem
 With 0.5.0 on 400 machines, sharded `product` took 26 s to renumber and 26 to 30 s to restore and check its numbering, and its upload 7 s more than the native one.
-**The goal was to halve both steps. That was missed:** restoring and checking send a third less and take 13 to 24% less processor time, and the gain of the load is within the noise of whole jobs.
+**The goal was to halve both steps. That was missed:** restoring and checking send 25 to 40% less and take 13 to 24% less processor time, and the gain of the load is within the noise of whole jobs.
 
 Counts are exact. Times are processor ns a state on a virtual Xeon with a load of 100 to 200 on 32 cores. They are single runs unless stated, and vary by 15% or more.
 A *part* is a 760th of 2 billion states, the share of one rank.
@@ -46,7 +46,7 @@ A test of the check had been weaker than it looked: it stored a mutated state ma
 | --- | --- |
 | Translating the output on the ranks that wrote it, which saves a read and a lookup. | Their chunks are far apart in the order. A window's piece then takes 51 bytes a row in place of 38. |
 | Splitting a sorted piece with `compose_rows`. | Only 1 to 6% of the references cross a bucket, but their chains are long: 4 to 27% of the rows stayed within its budget. |
-| Other zstd parameters. Its streams are about 150 of the 193 ns. | Without a search for matches it saves 80 ns and adds 3.5 bytes. That needs an experimental parameter. |
+| Other zstd parameters. Its streams are about 135 of the 193 ns. | Without a search for matches it saves 80 ns and adds 3.3 bytes. That needs an experimental parameter. |
 | Three or four batches and buckets in place of two, for fewer fresh pages. | They add 45 or 95 ns and 1 or 2 bytes. Locally, the verifier's peak was higher than that of the sort anyway. |
 | Sorting the rows of a message. | 106 ns, and no fewer bytes on `product`. |
 
@@ -57,7 +57,7 @@ These are from 500 million sharded states on 100 machines, with the first five c
 
 1. **A row has 11 distinct targets on each rank,** which take 27 to 30 of its 32 to 38 bytes. It is stored, read, shuffled, stored as output and read back twice.
 2. **A row is packed three times and an output row a fourth,** at 100 to 200 ns each, and no other function has over a fifth of a step. zstd and the clearing of fresh pages were the other large entries of the profile.
-3. **The shuffle and the sort cannot be stolen.** From the median node to the last, they waited 5.3 of their 12.5 s.
+3. **The shuffle and the sort cannot be stolen.** From the median node to the last, they waited 5.4 of their 12.5 s.
 
 Not built:
 
