@@ -3,7 +3,7 @@
 ## Problem
 A probe or a forecast that is wrong once is usually wrong at every check, so some deep inputs never got the jump that would finish them
 ([the bug](bugs/engine/small-blocks-defeat-jumps.md)). We generated 30 odd families of 200,000 states: counters with shortcuts, words and aperiodic
-symbols, products, and the graphs of groups. Twelve took over 2,500 rounds. Seven of those needed only a path hash that the probe had cancelled.
+symbols, products, and the graphs of groups. Twelve took over 2,500 rounds. `--jumps forced` finished seven of those at once.
 
 Times are single runs on a loaded machine. Trust the counts more.
 
@@ -30,7 +30,7 @@ Rounds of `minimize`. All results equal those before the change.
 | a counter times a random automaton | 12,501 | 3 | 4,098 | an overdue jump |
 | two involutions along a cycle; double | 49,967 | 49,355 | 49,997 | nothing |
 
-The 16 real rule sets keep their rounds. Dihedral, Grigorchuk and buffer automata of 10 million states, which 0.2.0 took millions of rounds for, take 17 to 53.
+The 16 real rule sets keep their rounds. Dihedral, Grigorchuk and buffer automata of 10 million states, which once took millions of rounds, take 17 to 53.
 
 ## `layered`
 We had believed that no jump can shorten it, and that its distances take an exchange a level. Both were wrong. Distances make a block of each layer in about 150 exchanges, and
@@ -60,4 +60,5 @@ The second test failed because a counter of words splits only a third of its blo
 ## What stands in the way
 - If several symbols keep a block apart, only a search from the newest blocks could tell which leads there. That defeats layers of under about 15 states, and the involutions above.
 - Sweep rounds 9 to 63 of that `mixed` make 0.2% of its blocks, in 600 processor nanoseconds a state. The jump takes 490.
-- The counter times a random automaton, with a million scattered states, takes 19 rounds. But its search for the reachable states takes 48,000 operations.
+- The counter times a random automaton, with a million scattered states, takes 19 rounds. But the search for the jump's depths takes 48,000 operations, as it did before,
+  with or without the tree from the frontier.
