@@ -47,7 +47,7 @@ std::size_t decode_pieces(PieceTask& task, const TaskProcessor& processor) {
   return patch_count;
 }
 
-/// Collects ascending tasks, and processes them whenever they fill the memory of a batch.
+/// Collects tasks, and processes them whenever they fill the memory of a batch.
 class BatchBuilder {
  public:
   explicit BatchBuilder(const TaskProcessor& processor) : processor_(processor) {}
@@ -59,6 +59,7 @@ class BatchBuilder {
   }
 
   void end_batch() {
+    std::ranges::stable_sort(tasks_, {}, &PieceTask::first_state);
     if (!tasks_.empty()) processor_.process_batch(tasks_);
     tasks_.clear();
     patch_count_ = 0;
@@ -97,6 +98,9 @@ TaskCounts choose_task_counts(const Shard& shard, std::size_t task_count, std::s
           .per_theft = count_tasks(theft_fraction)};
 }
 
+/// A rank holds the tasks of at most this many slow ranks beside its own batches.
+constexpr std::size_t kMaxEarlyVictimCount = 3;
+
 /// Returns the ranks from which this one steals. Each rank is the victim of equally many.
 std::vector<Rank> list_victims(const Shard& shard) {
   std::vector<Rank> victims(std::min(kMaxVictimCount, shard.rank_count - 1));
@@ -120,11 +124,13 @@ class TaskRunner {
   void run_tasks() {
     const std::vector<Rank> victims = list_victims(shard_);
     RankSpeeds& speeds = *shard_.rank_speeds;
-    const auto slow_victim = std::ranges::find_if(victims, [&](Rank rank) { return speeds.is_slow(rank); });
-    const RankSpeeds::Times own_times =
-        slow_victim == victims.end() || speeds.is_slow(shard_.rank) || shares_arrays(shard_)
-            ? process_own_tasks()
-            : process_own_tasks_during_theft(*slow_victim);
+    std::vector<Rank> slow_victims;
+    if (!speeds.is_slow(shard_.rank) && !shares_arrays(shard_)) {
+      std::ranges::copy_if(victims, std::back_inserter(slow_victims),
+                           [&](Rank rank) { return speeds.is_slow(rank); });
+    }
+    slow_victims.resize(std::min(slow_victims.size(), kMaxEarlyVictimCount));
+    const RankSpeeds::Times own_times = process_own_tasks_during_thefts(slow_victims);
     for (const Rank victim : victims) {
       while (process_stolen_tasks(victim, fetch_tasks(victim))) continue;
     }
@@ -133,6 +139,7 @@ class TaskRunner {
 
  private:
   using StolenTasks = std::optional<std::vector<PieceTask>>;
+  using Thefts = std::vector<std::pair<Rank, StolenTasks>>;
 
   std::unique_ptr<RangeReader> make_reader(std::span<const PieceTask> tasks) const {
     return std::make_unique<RangeReader>(shard_.store, list_missing_ranges(tasks),
@@ -140,7 +147,8 @@ class TaskRunner {
   }
 
   /// Returns what this rank would have needed if none of its tasks had been stolen.
-  RankSpeeds::Times process_own_tasks() {
+  /// Gets `thefts` if they are ready for the last batch: a batch of their own would repeat all its lookups.
+  RankSpeeds::Times process_own_tasks(std::future<Thefts>& thefts) {
     const Clock::time_point start_time = Clock::now();
     const Clock::duration start_processor_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     BatchBuilder batch(processor_);
@@ -148,34 +156,52 @@ class TaskRunner {
     const CallAnnouncement announcement =
         processor_.finish_batches ? nullptr : shard_.communicator.announce_calls();
     std::size_t count = 0;
+    std::size_t stolen_count = 0;
     while (std::optional<PieceTask> task = queue_.take_task()) {
       read_missing_pieces(*task, *own_reader_);
+      if (thefts.valid() && queue_.get_task_count() == 0 &&
+          thefts.wait_for(Clock::duration::zero()) == std::future_status::ready) {
+        for (auto& [victim, tasks] : thefts.get())
+          stolen_count += add_stolen_tasks(victim, std::move(tasks), batch);
+      }
       batch.add_task(std::move(*task),
                      count < counts_.quota ? counts_.per_batch : counts_.per_batch_after_quota);
       if (++count == counts_.quota) batch.end_batch();
     }
     batch.finish_batches();
     own_reader_.reset();
-    const auto extrapolate_time = [&](Clock::duration time) { return time * (own_count_ + 1) / (count + 1); };
+    const auto extrapolate_time = [&](Clock::duration time) {
+      return time * (own_count_ + 1) / (count + stolen_count + 1);
+    };
     return {extrapolate_time(Clock::now() - start_time),
             extrapolate_time(read_clock(CLOCK_THREAD_CPUTIME_ID) - start_processor_time)};
   }
 
   /// A slow rank needs almost as long to send its tasks as another needs to process them. So the transfer
   /// overlaps this rank's own tasks.
-  RankSpeeds::Times process_own_tasks_during_theft(Rank victim) {
-    std::packaged_task theft([&](const std::stop_token& stop_token) {
+  RankSpeeds::Times process_own_tasks_during_thefts(std::span<const Rank> victims) {
+    std::future<Thefts> thefts;
+    if (victims.empty()) return process_own_tasks(thefts);
+    std::packaged_task fetch_thefts([&](const std::stop_token& stop_token) {
       constexpr std::chrono::milliseconds kRetryDelay{2};
-      StolenTasks tasks;
-      while (!(tasks = fetch_tasks(victim)) && !stop_token.stop_requested())
-        std::this_thread::sleep_for(kRetryDelay);
-      return tasks;
+      Thefts fetched;
+      for (const Rank victim : victims) {
+        StolenTasks tasks;
+        while (!(tasks = fetch_tasks(victim)) && !stop_token.stop_requested())
+          std::this_thread::sleep_for(kRetryDelay);
+        fetched.emplace_back(victim, std::move(tasks));
+      }
+      return fetched;
     });
-    std::future<StolenTasks> tasks = theft.get_future();
-    std::jthread thread(std::move(theft));
-    const RankSpeeds::Times own_times = process_own_tasks();
+    thefts = fetch_thefts.get_future();
+    std::jthread thread(std::move(fetch_thefts));
+    const RankSpeeds::Times own_times = process_own_tasks(thefts);
     thread.request_stop();
-    process_stolen_tasks(victim, tasks.get());
+    if (thefts.valid()) {
+      BatchBuilder batch(processor_);
+      for (auto& [victim, tasks] : thefts.get()) add_stolen_tasks(victim, std::move(tasks), batch);
+      batch.finish_batches();
+    }
     return own_times;
   }
 
@@ -188,12 +214,18 @@ class TaskRunner {
     return tasks;
   }
 
+  /// Returns their number.
+  std::size_t add_stolen_tasks(Rank victim, StolenTasks tasks, BatchBuilder& batch) {
+    if (!tasks || tasks->empty()) return 0;
+    if (!std::exchange(has_stolen_, true)) shard_.report_theft(victim, tasks->size());
+    for (PieceTask& task : *tasks) batch.add_task(std::move(task), shares_arrays(shard_) ? 1 : SIZE_MAX);
+    return tasks->size();
+  }
+
   /// Returns whether there were any.
   bool process_stolen_tasks(Rank victim, StolenTasks tasks) {
-    if (!tasks || tasks->empty()) return false;
-    if (!std::exchange(has_stolen_, true)) shard_.report_theft(victim, tasks->size());
     BatchBuilder batch(processor_);
-    for (PieceTask& task : *tasks) batch.add_task(std::move(task), shares_arrays(shard_) ? 1 : tasks->size());
+    if (add_stolen_tasks(victim, std::move(tasks), batch) == 0) return false;
     batch.finish_batches();
     return true;
   }

@@ -49,7 +49,8 @@ inline constexpr std::size_t kBatchBytesPerPatch = 48;
 struct TaskProcessor {
   /// Sets `rows` to the piece `index` of a task, whose bytes are `encoded`.
   std::function<void(const PieceTask&, std::size_t index, ByteSpan encoded, PackedRows& rows)> decode_piece;
-  /// Gets ascending tasks whose pieces have `rows`. May move from them. Must not call a collective operation.
+  /// Gets ascending tasks, possibly of several ranks, whose pieces have `rows`. May move from them. Must not
+  /// call a collective operation.
   std::function<void(std::span<PieceTask>)> process_batch;
   /// A batch ends with the task that reaches this many patches and rows. If shares_arrays(shard), each has
   /// one task, which stays in the cache.

@@ -130,12 +130,14 @@ std::size_t count_task_bytes(std::span<const PieceTask> tasks) {
 }
 
 /// A larger batch requests fewer states twice. But the first touch of its memory costs more than that saves,
-/// and no other rank can steal a task from it.
+/// and no other rank can steal a task from it. Among hundreds of ranks, the messages of a batch cost more
+/// still. See journal/lookup-messages.md.
 std::size_t choose_batch_bytes(const Context& context) {
   constexpr std::size_t kMinBytes = 32 << 20;
-  constexpr std::size_t kBytesPerState = 112;
+  constexpr Rank kManyRankCount = 256;
+  const std::size_t bytes_per_state = context.shard.rank_count < kManyRankCount ? 112 : 224;
   return std::min(context.task.get_batch_bytes(),
-                  std::max(kMinBytes, kBytesPerState * context.shard.local_state_count));
+                  std::max(kMinBytes, bytes_per_state * context.shard.local_state_count));
 }
 
 /// Collective. Constructs `keys`, lists the output pieces that this rank has read in `verified`, and returns

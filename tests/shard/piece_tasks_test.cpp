@@ -72,7 +72,7 @@ TEST(PieceTasksTest, SlowRankSendsTasksWhileOthersProcessTheirOwn) {
     std::vector<std::size_t> batch_sizes;
     const auto process_batch = [&](std::span<const PieceTask> tasks) {
       for (const PieceTask& task : tasks) ++run_counts[task.first_state];
-      batch_sizes.push_back(tasks.size());
+      batch_sizes.push_back(std::ranges::count(tasks, false, &PieceTask::is_stolen));
       // A theft is an eighth of two thirds of the tasks.
       EXPECT_TRUE(wait_until([&] {
         return sent_count >= 4 * (kRankCount - 1) && run_counts[0] != 0 && run_counts[kTasksPerRank] != 0 &&
@@ -84,6 +84,37 @@ TEST(PieceTasksTest, SlowRankSendsTasksWhileOthersProcessTheirOwn) {
     EXPECT_EQ(batch_sizes.at(0), shard.rank == 0 ? kTasksPerRank / 3 + 1 : kTasksPerRank);
   });
   for (const std::atomic<int>& count : run_counts) EXPECT_EQ(count, 1);
+}
+
+TEST(PieceTasksTest, TasksOfASlowRankJoinTheLastBatchOfTheirThief) {
+  MemoryStore store(/*is_remote=*/true);
+  const Placement placement({kRankCount * kTasksPerRank, 1, 0}, kRankCount);
+  static std::atomic<Rank> ended_theft_count;
+  ended_theft_count = 0;
+  // In one process, the thread of an early theft runs the victim's handler.
+  const auto watch_theft = [](PieceTask&) {
+    thread_local const std::shared_ptr<void> watcher(nullptr, [](void*) { ++ended_theft_count; });
+  };
+  std::atomic<Rank> last_batch_count = 0;
+  run_in_process(kRankCount, [&](Communicator& communicator) {
+    const Shard shard(communicator, store, placement);
+    shard.rank_speeds->update_speeds(communicator,
+                                     {.processor = std::chrono::seconds(shard.rank == 0 ? 3 : 1)});
+    std::vector<std::size_t> batch_sizes;
+    const auto process_batch = [&](std::span<const PieceTask> tasks) {
+      EXPECT_TRUE(std::ranges::is_sorted(tasks, {}, &PieceTask::first_state));
+      batch_sizes.push_back(tasks.size());
+      const bool is_first = shard.rank != 0 && batch_sizes.size() == 1;
+      if (shard.rank != 0 && batch_sizes.size() == 2) ++last_batch_count;
+      EXPECT_TRUE(
+          wait_until([&] { return (is_first ? ended_theft_count : last_batch_count) >= kRankCount - 1; }));
+    };
+    run_piece_tasks(shard, make_tasks(store, shard.rank),
+                    {check_piece, process_batch, 1000, watch_theft, /*min_batch_count=*/2});
+    if (shard.rank != 0) {
+      EXPECT_EQ(batch_sizes.at(1), kTasksPerRank / 2 + 4);
+    }
+  });
 }
 
 TEST(RankSpeedsTest, EitherClockRevealsASlowRank) {
