@@ -68,8 +68,32 @@ A group that is a hot target, but neither a parent nor among the first, still ha
 | The check of a deduplication shares a pass with its use, a rank answers itself run by run, values replace their requests, and rules are inherited in one pass | 654 and 665 to 629 and 627 ns a state, in alternating runs of a loaded machine |
 | Clearing the steps of a row walk first, to bring them into the cache | none seen; not kept |
 
+## On real machines
+
+The second independent generator's `ids`, with 5 million states a node. These are single runs, and the sets of machines differ.
+
+| machines | program | the sweep, s | a node's process, s | of that, its ranks | MB a node: mean, most |
+| ---: | --- | ---: | ---: | ---: | --- |
+| 100 | before | 5.3 | 4.7 | 2.0 | 25, 63 |
+| 100, others | shared messages, and stripes of the first states | 4.8 | 4.9 | 2.1 | 28, 55 |
+| | the same with a warm heap | 4.3 | 4.4 | 2.1 | 27, 57 |
+| 400 | all of the above | 10.1 | 8.1 | 2.6 | 38, 77 |
+| | the same with two batches a rank, both in flight | 9.0 | 7.7 | 2.7 | 37, 74 |
+
+**The target of 5 s on 400 machines was missed.** All of verification took 13.4 s there, and 20.7 s with 0.5.0 on other machines. Two batches raised the peak of a node from 986 to 1,414 MB, and were not kept.
+
+The skew is gone: the nodes that sent most were slow ones, which sent their tasks to thieves. But a tenth of the nodes did so, and each slow rank has eight thieves. So most ranks
+ran one more batch after their own, with all its levels, for a few tasks. Two changes followed, and neither had run on real machines when this was written:
+
+| change | evidence |
+| --- | --- |
+| Tasks that a thief has fetched early join its last batch, and it fetches from up to three slow ranks | On 4 local nodes with two ranks marked slow, a node sent 149 messages in place of 155. There every rank is also the victim of all others. |
+| Among 256 ranks or more, the batches may have 224 bytes a state in place of 112 | It changes only inputs that needed over four batches, as `generate ids` does with six or seven. The run with two batches showed that fewer rounds are worth more memory there. |
+
 ## What stands in the way
 
-On 100 machines the sweep is bound by the processors. With shared messages and the first stripes it took 4.8 s, and 4.3 s with a warm heap; 5.3 s before, on other machines. A node's process then computed for 4.4 s:
-2.1 in its ranks, and the rest for lookups and the network. The profile is flat: no function has over 6%. The lookups cost about 100 ns for each of 2.5 fetched states per input state.
-The two batches of a rank take 65 of the verifier's 110 bytes a state, which is now the peak of a job. Smaller batches would lower that, and send more messages.
+The threads other than the ranks compute for 2.3 to 2.8 s on 100 machines, and for 5.5 s on 400. No profile covers the sweep there. Our estimate is that the difference is still messages: about 16 rounds of 760, at 0.2 ms.
+Each round also waits for the slowest of all nodes, and a median rank waited 4.6 s. One batch of ancestors for a whole rank would halve the rounds again, if its memory can be cut:
+the two batches take 65 of the verifier's 110 bytes a state, which is now the peak of a job.
+
+The rest is a flat profile: no function has over 6%, and the lookups cost about 100 ns for each of 2.5 fetched states per input state.

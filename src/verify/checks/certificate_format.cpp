@@ -83,10 +83,10 @@ CertificateReader::CertificateReader(const Context& context, const OutputPieces&
   check_rules(context.task.quotient.rules, context.shard.shape.symbol_count);
 }
 
-LocalCertificate CertificateReader::read_lineage(std::size_t spare_count) {
+LocalCertificate CertificateReader::read_lineage() {
   const StateCount state_count = context_.layout.get_shape().state_count;
   LocalCertificate certificate;
-  certificate.origins.reserve(context_.layout.get_local_count() + spare_count + 1);
+  certificate.origins.reserve(context_.layout.get_local_count() + std::size_t{1});
   for (const PieceLocation& piece : pieces_.lineage) {
     StateId state = to_id(piece.first_state);
     for (const Lineage lineage :

@@ -103,7 +103,7 @@ class CertificateReader {
   CertificateReader(const Context& context, const OutputPieces& pieces);
 
   /// Returns a certificate without records.
-  LocalCertificate read_lineage(std::size_t spare_count = 0);
+  LocalCertificate read_lineage();
 
   /// Follows read_lineage, and completes its result. Records beyond `max_memory_bytes` go to a scratch file.
   void read_records(LocalCertificate& certificate, std::size_t max_memory_bytes);
