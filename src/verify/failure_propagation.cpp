@@ -21,6 +21,12 @@ std::uint32_t hash_message(ByteSpan message, Rank source, Rank destination) {
       XXH3_64bits_withSeed(message.data(), message.size(), mix_bits(source * kMaxRankCount + destination)));
 }
 
+/// Returns the term of an announcement with `hash` for one `destination`. The sum of equal terms for all
+/// would lose the high bits of the hash.
+std::uint32_t hash_delivery(std::uint32_t hash, Rank destination) {
+  return hash == 0 ? 0 : get_low_bits(mix_bits(std::uint64_t{destination} << 32 | hash));
+}
+
 /// Starts every operation with an exchange whose route is always the same. A rank that has
 /// failed can therefore join the next operation without knowing which it is, and set the failure counter.
 /// Each exchange also confirms that the messages and announcements of the previous one arrived unchanged.
@@ -38,7 +44,8 @@ class CheckedCommunicator : public Communicator {
     summary[kBalanceCounter] = std::exchange(balance_, 0);
     for (Rank rank = 0; rank < messages.size(); ++rank)
       balance_ += hash_message(messages[rank], get_rank(), rank);
-    balance_ += get_rank_count() * hash_message(options.announcement, get_rank(), kNoRank);
+    const std::uint32_t announcement_hash = hash_message(options.announcement, get_rank(), kNoRank);
+    for (Rank rank = 0; rank < get_rank_count(); ++rank) balance_ += hash_delivery(announcement_hash, rank);
     Delivery<std::byte> delivery = inner_.exchange_bytes(
         std::move(messages), word_count, {.summary = summary, .announcement = options.announcement});
     if (std::ranges::any_of(delivery.summaries, [](const Summary& summary) { return summary.back() != 0; })) {
@@ -49,7 +56,7 @@ class CheckedCommunicator : public Communicator {
     for (Rank rank = 0; rank < delivery.messages.size(); ++rank)
       balance_ -= hash_message(delivery.messages[rank], rank, get_rank());
     for (Rank rank = 0; rank < delivery.announcements.size(); ++rank)
-      balance_ -= hash_message(delivery.announcements[rank], rank, kNoRank);
+      balance_ -= hash_delivery(hash_message(delivery.announcements[rank], rank, kNoRank), get_rank());
     return delivery;
   }
 
