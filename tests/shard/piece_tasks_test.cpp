@@ -32,6 +32,12 @@ void check_piece(const PieceTask& task, std::size_t /*index*/, ByteSpan encoded,
   EXPECT_EQ(task.get_column<StateId>(0)[0], task.first_state);
 }
 
+/// Collective. Rank 0 gets a third of the speed of the others.
+void mark_first_rank_slow(const Shard& shard) {
+  shard.rank_speeds->update_speeds(shard.communicator,
+                                   {.processor = std::chrono::seconds(shard.rank == 0 ? 3 : 1)});
+}
+
 TEST(PieceTasksTest, OtherRanksTakeTheTasksOfABlockedRank) {
   for (const bool is_remote : {false, true}) {
     MemoryStore store(is_remote);
@@ -67,8 +73,7 @@ TEST(PieceTasksTest, SlowRankSendsTasksWhileOthersProcessTheirOwn) {
   sent_count = 0;
   run_in_process(kRankCount, [&](Communicator& communicator) {
     const Shard shard(communicator, store, placement);
-    shard.rank_speeds->update_speeds(communicator,
-                                     {.processor = std::chrono::seconds(shard.rank == 0 ? 3 : 1)});
+    mark_first_rank_slow(shard);
     std::vector<std::size_t> batch_sizes;
     const auto process_batch = [&](std::span<const PieceTask> tasks) {
       for (const PieceTask& task : tasks) ++run_counts[task.first_state];
@@ -98,8 +103,7 @@ TEST(PieceTasksTest, TasksOfASlowRankJoinTheLastBatchOfTheirThief) {
   std::atomic<Rank> last_batch_count = 0;
   run_in_process(kRankCount, [&](Communicator& communicator) {
     const Shard shard(communicator, store, placement);
-    shard.rank_speeds->update_speeds(communicator,
-                                     {.processor = std::chrono::seconds(shard.rank == 0 ? 3 : 1)});
+    mark_first_rank_slow(shard);
     std::vector<std::size_t> batch_sizes;
     const auto process_batch = [&](std::span<const PieceTask> tasks) {
       EXPECT_TRUE(std::ranges::is_sorted(tasks, {}, &PieceTask::first_state));
