@@ -99,7 +99,10 @@ void print_cluster_status(const ClientConfig& config, bool print_json) {
 
 void wait_for_cluster(const ClientConfig& config, std::size_t min_node_count, std::chrono::seconds timeout) {
   const auto deadline = Clock::now() + timeout;
-  ApiClient client(config, {.timeout = 0ms});
+  // The operator also waits for a cluster that has lost an addition, to give that up with `cluster remove`.
+  ClientConfig wait_config = config;
+  wait_config.added_node = 0;
+  ApiClient client(wait_config, {.timeout = 0ms});
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     const std::string obstacle = find_obstacle(client, min_node_count);
     if (obstacle.empty()) return;

@@ -231,7 +231,6 @@ def test_coordinator_resigns_if_live_members_do_not_answer_it(tmp_path):
         wait_until(lambda: cluster.get_job_code("job", coordinator) == 404)
 
 
-@pytest.mark.compute_bound
 def assert_health_checks_fail(cluster, node_ids):
     cluster.run_operator("wait", "--min-nodes", len(node_ids), "--timeout", 1, exit_code=1)
     for node_id in node_ids:
@@ -242,6 +241,7 @@ def assert_health_checks_fail(cluster, node_ids):
     assert not status["connected"] and "cluster remove" not in str(status["problems"])
 
 
+@pytest.mark.compute_bound
 def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, small_input):
     with MachineCluster(tmp_path, 11) as cluster:
         cluster.start_all()
