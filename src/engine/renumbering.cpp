@@ -104,7 +104,9 @@ class RenumberingRun {
     Placement placement = shard_.placement;
     placement.set_start_state(checkpoint_.input.shape.start_state);
     // A resumed run mostly reads its log, which no later step needs. So only prepare_input starts to cache.
-    record_internal_digests(minimize(Shard(shard_, internal_store_, placement)));
+    // The verifier must read the stored bytes: a resumed run digests them without the saved checks.
+    renumber::InternalResultStore store(input_cache_, /*keeps_writes=*/false);
+    record_internal_digests(minimize(Shard(shard_, store, placement)));
     commit_stage(RenumberingStage::kVerified);
   }
 
@@ -169,7 +171,7 @@ class RenumberingRun {
   }
 
   renumber::InputCache input_cache_;
-  renumber::InternalResultStore internal_store_{input_cache_};
+  renumber::InternalResultStore internal_store_{input_cache_, /*keeps_writes=*/true};
   Shard shard_;  ///< Reads through `input_cache_`.
   SegmentStore& store_;
   Checkpoint& checkpoint_;

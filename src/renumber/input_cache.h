@@ -44,15 +44,16 @@ class InputCache final : public SegmentStore {
   std::map<decltype(SegmentRef::locator), SharedBytes> written_segments_;
 };
 
-/// Stores each segment of Retention::kResult with InputCache::put_cached_segment. It is for internal results,
-/// which are needed only until the job ends, and which mostly the same rank reads.
+/// Stores each segment of Retention::kResult as scratch data. It is for internal results, which are needed
+/// only until the job ends. With `keeps_writes`, it uses InputCache::put_cached_segment.
 class InternalResultStore final : public SegmentStore {
  public:
-  explicit InternalResultStore(InputCache& cache) : cache_(cache) {}
+  InternalResultStore(InputCache& cache, bool keeps_writes) : cache_(cache), keeps_writes_(keeps_writes) {}
 
   std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
-    return retention == Retention::kResult ? cache_.put_cached_segment(std::move(content))
-                                           : cache_.put_segment(std::move(content), retention);
+    if (retention != Retention::kResult) return cache_.put_segment(std::move(content), retention);
+    return keeps_writes_ ? cache_.put_cached_segment(std::move(content))
+                         : cache_.put_segment(std::move(content), Retention::kScratch);
   }
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
     return cache_.read_ranges(ranges);
@@ -61,6 +62,7 @@ class InternalResultStore final : public SegmentStore {
 
  private:
   InputCache& cache_;
+  bool keeps_writes_;
 };
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE::renumber

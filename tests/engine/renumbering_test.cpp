@@ -146,7 +146,7 @@ TEST(RenumberingTest, SortsTheStatesOfFewerWorkersThanTheSampleSpacing) {
   EXPECT_FALSE(choose_symbols(sharded, 2, /*is_permuted=*/false).empty());
 }
 
-TEST(RenumberingTest, ReadsTheInputAndTheResultOnceAndTheInternalResultNever) {
+TEST(RenumberingTest, ReadsTheInputAndBothResultsOnce) {
   /// Counts the bytes that are read from each segment.
   struct CountingStore : MemoryStore {
     CountingStore() : MemoryStore(/*is_remote=*/true) {}
@@ -166,14 +166,13 @@ TEST(RenumberingTest, ReadsTheInputAndTheResultOnceAndTheInternalResultNever) {
                                                 {.renumbering_mode = RenumberingMode::kAlways})
                                 .checkpoint;
   const Renumbering& renumbering = result.renumbering;
-  for (const Dataset* dataset : {&rows, &result.input.rows, &renumbering.user_states,
-                                 &result.quotient.output.rows, &result.quotient.state_map}) {
+  for (const Dataset* dataset :
+       {&rows, &result.input.rows, &renumbering.user_states, &renumbering.internal_output.rows,
+        &renumbering.internal_state_map, &result.quotient.output.rows, &result.quotient.state_map}) {
     for (const DatasetSegment& entry : *dataset)
       EXPECT_EQ(store.byte_counts[entry.segment.locator[0]], entry.segment.size);
   }
-  for (const Dataset* dataset :
-       {&renumbering.internal_output.rows, &renumbering.internal_state_map, &renumbering.user_output_states})
-    EXPECT_EQ(store.byte_counts[dataset->at(0).segment.locator[0]], 0);
+  EXPECT_EQ(store.byte_counts[renumbering.user_output_states.at(0).segment.locator[0]], 0);
 }
 
 /// A finished job whose stored datasets a test replaces.
