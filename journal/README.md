@@ -14,14 +14,18 @@ in these entries are language models.
 - [ID widths](id-widths.md): one source, compiled for 32 and 64 bits.
 - [Block numbering](block-numbering.md): dense numbers that do not depend on the node count.
 - [Reachability](reachability.md): searches of deep and of wide automata.
+- [The graph of trees](tree-graph.md): searching it without an exchange for each level.
 - [Sweep rounds](sweep-rounds.md): tens of rounds without an edge index.
 - [Sweep graph](sweep-graph.md): the delta rows and ghosts that a sweep reads.
 - [Sweep split](sweep-split.md): numbering new blocks by their least member.
+- [Wide rounds](wide-rounds.md): what a split carries, and why half of it was out of reach.
+- [Round operations](round-operations.md): announcements, splits in two exchanges, and schedules that gained nothing.
 - [Regions](regions.md): passing values along whole literals.
 - [Closure costs](closure-costs.md): cheaper closures, and regions that outlast a recovery.
 - [Following paths](following-paths.md): pointer doubling in few exchanges.
 - [Path hashes](path-hashes.md): resolving counters by lanes, votes and pauses.
 - [Jumps](jump-rounds.md): skipping thousands of index rounds.
+- [Overdue jumps](overdue-jumps.md): bounding the cost of a wrong probe, and a symbol for each block.
 - [Compact index](compact-index.md): one edge index, in memory or on disk.
 - [Compact messages](compact-messages.md): fewer bytes for the keys of a round.
 - [Small rounds](small-rounds.md): fewer exchanges when little changes.
@@ -32,6 +36,7 @@ in these entries are language models.
 - [Round batches](round-batches.md) †: several narrow rounds in few exchanges.
 - [Renumbering](renumbering.md): sorting the rows of a scattered input.
 - [Renumbering on sweeps](renumbering-on-sweeps.md): fitting that stage to sweep rounds.
+- [Renumbering locality](renumbering-locality.md): restoring and checking a numbering where its data is.
 
 ## Verification and output
 
@@ -42,6 +47,7 @@ in these entries are language models.
 - [Piece tasks](piece-tasks.md): output and verification as tasks that fast ranks steal.
 - [Sweep waiting](sweep-waiting.md): those tasks beside slow machines.
 - [Lookups](lookups.md): one implementation of remote reads.
+- [Lookup messages](lookup-messages.md): the messages and the skew of the verifier's lookups.
 - [Shared sweep](shared-sweep.md): one pass over the output rows.
 - [Single sweep](verifier-single-sweep.md): one pass over input, output and records.
 - [Round ranges](verifier-round-ranges.md): fetching only the rounds that a check reads.
@@ -85,6 +91,8 @@ in these entries are language models.
 - [Storage](storage.md): wide erasure codes without metadata for each segment.
 - [Adjacent losses](adjacent-losses.md): surviving a rack, and knowing what was lost.
 - [Any minority](any-minority.md): the codes and write quorums up to 31 nodes.
+- [Wide copies](wide-copies.md): surviving any minority above 31 nodes.
+- [Placement log growth](placement-log-growth.md): damping the outages of a node that keeps failing.
 - [Repair by margin](repair-by-margin.md): moving fragments by risk, not by a timer.
 - [Retirement](retirement.md): replacing all machines one by one.
 - [Metadata store](metadata-store.md): why etcd.
@@ -113,6 +121,7 @@ in these entries are language models.
 - [Sixty seconds](sixty-seconds.md): the first attempt at that target.
 - [Full-size runs](full-size-runs.md): 2 billion states in any numbering, and on 40 machines.
 - [Where the time goes](where-the-time-goes.md): 400 machines, by phase and by cause.
+- [The main job of 0.6.0](main-job-of-0.6.0.md): its runs on 100 and 400 machines.
 - [Capacity runs](capacity-runs.md): few machines, and over 2^32 states.
 - [Targets on one machine](targets-on-one-machine.md): the runs behind the local figures of 0.5.0.
 - [Kernels](kernels.md): the engine's processor time.

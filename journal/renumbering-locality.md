@@ -39,6 +39,8 @@ Sharded `product` with 24 million states on 16 local nodes that share four cores
 | The uploader's threads copy rows straight into the sorted window. Copying, for a part of sharded `ids`. | 132 ns | about 85 |
 | The uploader's first trial keeps its compressed pieces. Peak for a part of sharded `product`. | 180 MB | 140 |
 
+The cache [went too far](bugs/engine/resumed-verifier-accepts-unread-internal-result.md): the verifier reads the internal output and state map from storage again, which these figures do not include.
+
 A test of the check had been weaker than it looked: it stored a mutated state map in other pieces, whose digest differs whatever the values.
 
 ## What failed

@@ -10,7 +10,7 @@ node restarted the services, which forgot the failure. The lowest ID always went
 restarts of the services: the candidate with the fewest goes first, and a nearly full disk counts as one. After a failure, a node ends no working etcd by itself for a minute, or for ten
 if it had asked for promises.
 
-A lead of another tester had the same effect: if `run/` was deleted on all running nodes, each failed at the last step of its import, after the promises. A node now first writes a file there
+Another tester suspected a third form: if `run/` was deleted on all running nodes, each failed at the last step of its import, after the promises. A node now first writes a file there
 (`test_nodes_without_a_runtime_directory_leave_etcd_working`).
 
 **Cost.** The new etcd takes the ports of the node's own member, so a failed attempt restarts that member. A successful rebuild does the same work in another order.

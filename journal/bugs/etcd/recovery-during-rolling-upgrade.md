@@ -1,6 +1,6 @@
 # `cluster recover` during a rolling upgrade left out the running nodes
 
-A lead of a tester, which is a model.
+Suspected by a tester, which is a model.
 
 **Cause.** Only nodes of the command's version answer it. It named the others as silent, and suggested `--accept-data-loss`, with which one upgraded node
 started a second cluster of the new version beside the working one.
