@@ -34,7 +34,8 @@ class SimulatedJob final : private ProgressSink {
   /// Rank 0 crashes once, after the commit of this stage.
   void schedule_stage_crash(RenumberingStage stage) { crash_stage_ = stage; }
 
-  void disable_checkpoint_timer() { has_checkpoint_timer_ = false; }
+  void disable_checkpoint_timer() { timer_period_ = 0; }
+  void expire_timer_at_each_poll() { timer_period_ = 1; }
 
   /// Loses, restarts or brings back a random shard. The others keep their caches.
   void change_membership();
@@ -54,7 +55,7 @@ class SimulatedJob final : private ProgressSink {
 
  private:
   void report_progress(const Progress& progress) override;
-  bool poll_checkpoint_timer() override { return has_checkpoint_timer_ && random_() % 3 == 0; }
+  bool poll_checkpoint_timer() override { return timer_period_ != 0 && random_() % timer_period_ == 0; }
   void commit_checkpoint(const Checkpoint& checkpoint) override;
 
   Shape shape_;
@@ -71,7 +72,7 @@ class SimulatedJob final : private ProgressSink {
   std::vector<MemoryShare> shard_shares_;
   std::optional<std::uint32_t> crash_round_;
   std::optional<RenumberingStage> crash_stage_;
-  bool has_checkpoint_timer_ = true;
+  std::uint32_t timer_period_ = 3;  ///< The mean number of polls for each expiry, or 0 for none.
   bool has_shared_memory_ = false;
   std::uint64_t operation_count_ = 0;
 };

@@ -209,7 +209,39 @@ TEST(SweepRounds, NumberEquallyAfterCrashesFromTheFirstOperationsOn) {
     EXPECT_EQ(job.get_checkpoint().block_counts, expected.block_counts);
     EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
   });
-  EXPECT_THAT(resumed_rounds, testing::IsSupersetOf({1U, 2U, 3U, 4U, 5U}));
+  // A round has so few operations that the limits may miss any particular one.
+  EXPECT_GE(resumed_rounds.size(), 5);
+}
+
+TEST(SweepRounds, NumberEquallyAfterACrashInEachOfTheFirstRounds) {
+  constexpr std::uint32_t kLastCrashRound = 5;
+  std::set<std::uint32_t> resumed_rounds;
+  for_each_seed(kCaseCount / 8, [&](RandomEngine& random) {
+    const Automaton input = make_any_automaton(random);
+    const RefineOptions options =
+        choose_sweep_options(random, random() % 2 == 0 ? JumpMode::kOff : JumpMode::kAutomatic);
+    SimulatedJob undisturbed(input, 1, random());
+    undisturbed.run_epoch(options);
+    const Checkpoint& expected = undisturbed.get_checkpoint();
+    const std::uint32_t sweep_count =
+        std::min(expected.progress.round, expected.sweep_schedule.first_index_round);
+
+    SimulatedJob job(input, choose_rank_count(random), random());
+    job.expire_timer_at_each_poll();
+    for (std::uint32_t round = 1; round <= kLastCrashRound && round < sweep_count; ++round) {
+      job.schedule_commit_crashes(round);
+      ASSERT_FALSE(job.run_epoch(choose_limits(random, options), /*operation_limit=*/UINT64_MAX));
+      ASSERT_EQ(job.get_checkpoint().progress.round, round);
+      resumed_rounds.insert(round);
+      job.change_membership();
+    }
+    job.schedule_commit_crashes(UINT32_MAX);
+    ASSERT_TRUE(job.run_epoch(choose_limits(random, options), /*operation_limit=*/UINT64_MAX));
+    expect_minimal_output(job, minimize_with_moore(input));
+    EXPECT_EQ(job.get_checkpoint().block_counts, expected.block_counts);
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
+  });
+  EXPECT_THAT(resumed_rounds, testing::ElementsAre(1U, 2U, 3U, 4U, 5U));
 }
 
 TEST(SweepRounds, NeverResumeAfterARoundWithTooManyNewBlocks) {
