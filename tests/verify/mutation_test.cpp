@@ -12,7 +12,7 @@ namespace {
 
 /// Returns the proof for an automaton whose refinement is that of `proof.output`, but `delay` rounds later. A
 /// further symbol replaces the labels 0 and 1: it enters a chain at two different distances from its end.
-Proof delay_proof(const Proof& proof, std::uint32_t delay) {
+[[maybe_unused]] Proof delay_proof(const Proof& proof, std::uint32_t delay) {
   const StateId chain = proof.output.shape.state_count;
   const auto is_root = [](const Lineage& origin) { return origin.parent == kNoState; };
   const StateId root = std::ranges::find_if(proof.lineage, is_root) - proof.lineage.begin();
