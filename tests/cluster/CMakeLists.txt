@@ -9,6 +9,7 @@ dfamin_add_test(cluster
     outdated_state_test.cpp
     retirement_test.cpp
     upgrade_test.cpp
+    view_decoding_test.cpp
     voter_availability_test.cpp
     voter_discovery_test.cpp
     voter_selection_test.cpp

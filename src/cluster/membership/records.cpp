@@ -80,6 +80,7 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
     node.retired =
         !has_lease && !node.removed && view.retirement && view.retirement->retired_nodes.contains(node_id);
     node.voter = voters.current.contains(node_id);
+    node.registering = false;
   }
   if (const auto entry = entries.find(kRegisteringKey); entry != entries.end()) {
     for (const NodeId node_id : json::parse(entry->second.value)) {
