@@ -209,6 +209,13 @@ open_record() {
 
 close_record() {
   lock_state
+  for file in "$state_directory/run-${row_digest}x"*"-$job_key"; do
+    # This run has corrected the invalid tables of an earlier one.
+    name=${file##*/run-}
+    if [ ! -s "$file" ] || [ "${name#*-}" != "$job_key" ]; then continue; fi
+    line=$(read_last_line "$file")
+    [ "${line%% *}" -ge "$number" ] || is_record_locked "$file" || rm -f "$file"
+  done
   rm -f "$record_file"
   sync "$state_directory"
 }

@@ -330,6 +330,14 @@ def test_run_with_a_refused_table_replaces_no_later_result(cluster, job_name, di
     assert Path("out.dfa").read_bytes() == later_result
 
 
+def test_corrected_table_does_not_block_a_later_run_with_its_rows(cluster, job_name, digests):
+    table = write_text(Path("classes.csv"), "97,0\n")
+    for label, path, exit_code in [(0, "absent.csv", 2), (0, table, 0), (1, table, 0), (0, table, 0)]:
+        assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", job_name,
+                           NIGHTLY_BYTE_CLASSES=path) == exit_code
+    assert read_table(Path("out.dfa"))[0] == [(0, 0)]
+
+
 def test_repetition_after_a_kill_of_the_script_alone_publishes(cluster, job_name, digests):
     arguments = ["0.dfa", digests[0], "out.dfa", job_name]
     search_path = install_proxy('[ "$1" != submit ] || { touch paused; exec sleep 1000; }')
