@@ -35,6 +35,12 @@ std::string describe_degraded_jobs(const AuditRecord& audit, const JobSnapshot& 
 
 }  // namespace
 
+std::string find_wide_copy_problem(const ClusterView& view,
+                                   const std::function<std::string(NodeId)>& query_coordinator) {
+  if (!storage::needs_wide_copies(list_member_ids(view).size())) return {};
+  return view.coordinator ? query_coordinator(view.coordinator->node_id) : kUncheckedCopiesClause;
+}
+
 std::vector<std::string> list_redundancy_problems(const NodeContext& context, const ClusterView& view,
                                                   const std::map<NodeId, NodeStatus>& statuses,
                                                   const AuditRecord& audit) {
@@ -52,10 +58,11 @@ std::vector<std::string> list_redundancy_problems(const NodeContext& context, co
   if (causes.empty() && (statuses.empty() || !audit.unreadable_jobs.empty() ||
                          audit.fault_digest != compute_fault_digest(view, statuses)))
     causes.emplace_back("the jobs have not been audited since the last fault");
-  if (causes.empty() && view.coordinator && storage::needs_wide_copies(list_member_ids(view).size())) {
-    if (std::string cause = describe_uncopied_jobs(context, view.coordinator->node_id, audit.fault_digest);
-        !cause.empty())
-      causes.push_back(std::move(cause));
+  if (causes.empty()) {
+    std::string cause = find_wide_copy_problem(view, [&](NodeId coordinator) {
+      return describe_uncopied_jobs(context, coordinator, audit.fault_digest);
+    });
+    if (!cause.empty()) causes.push_back(std::move(cause));
   }
   for (std::string& cause : causes) cause = fmt::format("Not fully redundant: {}.", cause);
   return causes;

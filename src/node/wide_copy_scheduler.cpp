@@ -1,6 +1,7 @@
 #include "node/wide_copy_scheduler.h"
 
 #include "job/records/job_table.h"
+#include "job/records/symbol_store.h"
 #include "job/scheduler/capacity.h"
 #include "net/rpc.h"
 #include "node/audit_record.h"
@@ -13,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 using storage::WideCopyOutcome;
 
-constexpr MethodId kListUncopiedJobsMethod = 320;  ///< Empty request to UncopiedJobs.
+constexpr MethodId kListUncopiedJobsMethod = 320;  ///< list_jobs_with_adopted_names to UncopiedJobs.
 
 constexpr auto kTickInterval = 250ms;
 /// Then a tick assigns what it has listed.
@@ -51,6 +52,25 @@ bool is_deferred(const Job& job, std::size_t node_count) {
          std::abs(get_unix_time() - stage_time) < kLargeJobDelaySeconds;
 }
 
+/// Returns ascending IDs. A job of a release before 0.4.0 can get symbol names after its seal, which changes
+/// nothing in the mirror.
+std::vector<JobId> list_jobs_with_adopted_names(EtcdClient& etcd, const JobSnapshot& snapshot) {
+  std::map<std::string, JobId> ids_by_key;
+  for (const auto& [name, job] : snapshot.jobs) {
+    if (!job->record.records_symbol_names) ids_by_key.emplace(JobKeys(name).symbol_hash, job->id);
+  }
+  if (ids_by_key.empty()) return {};
+  const auto result = etcd.commit_transaction(
+      {.on_success = {make_get_range(ids_by_key.begin()->first, ids_by_key.rbegin()->first + '\0')}});
+  std::vector<JobId> job_ids;
+  for (const KeyValue& entry : result.entries[0]) {
+    if (ids_by_key.contains(entry.key) && !decode_symbol_hash(entry).empty())
+      job_ids.push_back(ids_by_key.at(entry.key));
+  }
+  std::ranges::sort(job_ids);
+  return job_ids;
+}
+
 std::string describe_entries(const std::map<JobId, UncopiedJobs::Entry>& jobs) {
   std::vector<std::string> names;
   bool has_deferred_job = false;
@@ -80,9 +100,10 @@ void WideCopyScheduler::JobCopy::finish_item(WideCopyOutcome item_outcome, const
 
 WideCopyScheduler::WideCopyScheduler(const NodeContext& node)
     : node_(node), task_("scheduling wide copies", kTickInterval, [this] { run_tick(); }) {
-  node_.transport.register_handler(
-      kListUncopiedJobsMethod,
-      [this](NodeId, const Bytes&, const Responder& responder) { responder.send_reply(answer_query()); });
+  node_.transport.register_handler(kListUncopiedJobsMethod,
+                                   [this](NodeId, const Bytes& request, const Responder& responder) {
+                                     responder.send_reply(answer_query(request));
+                                   });
 }
 
 WideCopyScheduler::~WideCopyScheduler() {
@@ -90,14 +111,16 @@ WideCopyScheduler::~WideCopyScheduler() {
   stop_source_.request_stop();
 }
 
-Bytes WideCopyScheduler::answer_query() {
+Bytes WideCopyScheduler::answer_query(ByteSpan request) {
+  const auto named_job_ids = decode_message<std::vector<JobId>>(request);
   const auto snapshot = node_.mirror.get_snapshot();
   const std::size_t member_count = list_member_ids(*node_.membership.get_view()).size();
   const std::scoped_lock lock(mutex_);
   UncopiedJobs reply{fault_digest_, snapshot->change_revision};
   for (const auto& [name, job] : snapshot->jobs) {
-    const auto copied = copied_stages_.find(job->id);
-    if (is_accepted(*job) && (copied == copied_stages_.end() || copied->second != get_stage(*job)))
+    const auto copied = copied_versions_.find(job->id);
+    const JobVersion version{get_stage(*job), std::ranges::binary_search(named_job_ids, job->id)};
+    if (is_accepted(*job) && (copied == copied_versions_.end() || copied->second != version))
       reply.jobs[job->id] = {name, is_deferred(*job, member_count)};
   }
   return encode_message(reply);
@@ -114,7 +137,7 @@ void WideCopyScheduler::run_tick() {
     node_.storage.set_wide_copy_obstacle({});
     const std::scoped_lock lock(mutex_);
     fault_digest_ = digest;
-    copied_stages_.clear();
+    copied_versions_.clear();
   }
   if (!audit) return;
 
@@ -122,6 +145,7 @@ void WideCopyScheduler::run_tick() {
   const auto view = node_.membership.get_view();
   const auto snapshot = node_.mirror.get_snapshot();
   const std::size_t member_count = list_member_ids(*view).size();
+  const std::vector<JobId> named_job_ids = list_jobs_with_adopted_names(node_.etcd, *snapshot);
   const Clock::time_point start_time = Clock::now();
   const auto previous_copies = std::exchange(copies_, {});
   for (const auto& [name, job] : snapshot->jobs) {
@@ -130,9 +154,10 @@ void WideCopyScheduler::run_tick() {
         (!storage::needs_wide_copies(member_count) && !audit->degraded_jobs.contains(job->id)))
       continue;
     const auto previous = previous_copies.find(job->id);
-    const bool is_current = previous != previous_copies.end() && previous->second->stage == get_stage(*job);
-    JobCopy& copy = *(copies_[job->id] = is_current ? previous->second
-                                                    : std::make_shared<JobCopy>(JobCopy{get_stage(*job)}));
+    const JobVersion version{get_stage(*job), std::ranges::binary_search(named_job_ids, job->id)};
+    const bool is_current = previous != previous_copies.end() && previous->second->version == version;
+    JobCopy& copy =
+        *(copies_[job->id] = is_current ? previous->second : std::make_shared<JobCopy>(JobCopy{version}));
     if (copy.pending_count == 0 && start_time >= copy.retry_time &&
         Clock::now() - start_time < kMaxListingTime && !is_deferred(*job, member_count) &&
         audit->get_readability(*job) == Readability::kReadable)
@@ -176,7 +201,7 @@ void WideCopyScheduler::start_pass(const Job& job, JobCopy& copy, std::size_t no
   // A read of a segment that the job has freed would wait for its timeout.
   const Subscription abort_on_change = node_.mirror.subscribe([&](const JobSnapshot& snapshot) {
     const Job* const current = snapshot.find_job(job.name);
-    if (current == nullptr || current->id != job.id || get_stage(*current) != copy.stage)
+    if (current == nullptr || current->id != job.id || get_stage(*current) != copy.version.stage)
       store->abort_operations();
   });
   std::map<storage::FragmentId, bool> is_irreplaceable;
@@ -240,18 +265,18 @@ void WideCopyScheduler::assign_tasks(const ClusterView& view) {
 }
 
 void WideCopyScheduler::publish_progress(const JobSnapshot& snapshot) {
-  std::map<JobId, JobStage> copied_stages;
+  std::map<JobId, JobVersion> copied_versions;
   std::string obstacle;
   for (const auto& [name, job] : snapshot.jobs) {
     if (!copies_.contains(job->id)) continue;
     const JobCopy& copy = *copies_.at(job->id);
-    if (copy.outcome == WideCopyOutcome::kComplete) copied_stages.emplace(job->id, copy.stage);
+    if (copy.outcome == WideCopyOutcome::kComplete) copied_versions.emplace(job->id, copy.version);
     if (copy.outcome == WideCopyOutcome::kIncomplete)
       obstacle = fmt::format("it cannot complete the wide copy of job {}: {}", name, copy.obstacle);
   }
   node_.storage.set_wide_copy_obstacle(std::move(obstacle));
   const std::scoped_lock lock(mutex_);
-  copied_stages_ = std::move(copied_stages);
+  copied_versions_ = std::move(copied_versions);
 }
 
 std::string describe_uncopied_jobs(const NodeContext& node, NodeId coordinator, std::uint64_t fault_digest) {
@@ -259,9 +284,12 @@ std::string describe_uncopied_jobs(const NodeContext& node, NodeId coordinator, 
   try {
     // The mirrors may still lack a seal or a completion of which the caller knows.
     const Revision min_revision = node.etcd.get_key(kLatestChangeKey).value_or(KeyValue()).mod_revision;
+    const Bytes request =
+        encode_message(list_jobs_with_adopted_names(node.etcd, *node.mirror.get_snapshot()));
     for (const auto deadline = Clock::now() + kQueryTimeout;; std::this_thread::sleep_for(kQueryInterval)) {
       auto reply = decode_message<UncopiedJobs>(
-          node.transport.call_method(coordinator, Lane::kControl, kListUncopiedJobsMethod, {}, kQueryTimeout)
+          node.transport
+              .call_method(coordinator, Lane::kControl, kListUncopiedJobsMethod, request, kQueryTimeout)
               .get());
       if (reply.fault_digest == fault_digest && reply.change_revision >= min_revision) {
         if (jobs) std::erase_if(reply.jobs, [&](const auto& entry) { return !jobs->contains(entry.first); });
@@ -275,7 +303,7 @@ std::string describe_uncopied_jobs(const NodeContext& node, NodeId coordinator, 
   } catch (const UnavailableError& error) {
     spdlog::debug("the state of the wide copies is unknown: {}", error.what());
   }
-  return jobs ? describe_entries(*jobs) : "the wide copies have not been checked since the last fault";
+  return jobs ? describe_entries(*jobs) : kUncheckedCopiesClause;
 }
 
 }  // namespace dfamin

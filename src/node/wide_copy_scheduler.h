@@ -23,9 +23,17 @@ class WideCopyScheduler {
     bool is_irreplaceable = false;
   };
 
-  /// One stage of a job since the last fault. A *pass* covers all its segments once.
-  struct JobCopy {
+  /// Changes whenever a job retains other segments.
+  struct JobVersion {
     JobStage stage = JobStage::kUnknown;
+    bool has_adopted_names = false;
+
+    bool operator==(const JobVersion&) const = default;
+  };
+
+  /// One version of a job since the last fault. A *pass* covers all its segments once.
+  struct JobCopy {
+    JobVersion version;
     std::optional<storage::WideCopyOutcome> outcome;  ///< Of the last pass.
     std::string obstacle;
     Clock::time_point retry_time{};
@@ -44,7 +52,7 @@ class WideCopyScheduler {
     std::future<Bytes> reply;
   };
 
-  Bytes answer_query();
+  Bytes answer_query(ByteSpan request);
   void run_tick();
   void collect_replies();
   void start_pass(const Job& job, JobCopy& copy, std::size_t node_count);
@@ -56,7 +64,7 @@ class WideCopyScheduler {
 
   std::mutex mutex_;  ///< Guards the next two members, which only `task_` writes.
   std::optional<std::uint64_t> fault_digest_;
-  std::map<JobId, JobStage> copied_stages_;
+  std::map<JobId, JobVersion> copied_versions_;
 
   // Only `task_` uses this group.
   std::map<JobId, std::shared_ptr<JobCopy>> copies_;
@@ -66,6 +74,9 @@ class WideCopyScheduler {
 
   PeriodicTask task_;
 };
+
+inline constexpr const char* kUncheckedCopiesClause =
+    "the wide copies have not been checked since the last fault";
 
 /// Asks the coordinator which jobs would not survive every minority, and returns a clause that names them, or
 /// an empty string. It briefly waits for the copies that are under way, so that a steady

@@ -1,0 +1,1 @@
+dfamin_add_test(node SOURCES redundancy_problems_test.cpp LIBRARIES dfamin_node)
