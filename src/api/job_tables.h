@@ -2,6 +2,8 @@
 // make the names part of its identity apply to all three.
 #pragma once
 
+#include <functional>
+
 #include "api/upload_types.h"
 #include "automaton/rule_tables.h"
 
@@ -22,5 +24,12 @@ JobSymbols encode_job_tables(const JobTables& tables);
 
 /// Throws CorruptDataError.
 JobTables decode_job_tables(const JobSymbols& symbols);
+
+/// Passes the labels of the label table to `visit` in ascending order, and returns false if there is no such
+/// table. Needs memory only for the compressed bytes, and does not check the hash. Throws CorruptDataError.
+bool visit_job_labels(const JobSymbols& symbols, const std::function<void(Label)>& visit);
+
+/// Throws CorruptDataError unless the tables have their hash. Needs memory only for the compressed bytes.
+void verify_job_tables(const JobSymbols& symbols);
 
 }  // namespace dfamin

@@ -23,7 +23,8 @@ struct RowOperations {
   void (*read_input_segments)(const Part&, const ReadOptions&, const std::function<void(InputSegment)>&);
   StoredInput (*store_parts)(SegmentStore&, std::span<const Part>, const ReadOptions&);
   ValidSegment (*validate_input_segment)(ByteSpan, const Shape&, const RowHashKey&, DigestFormula);
-  std::optional<LabeledState> (*find_unknown_label)(ByteSpan, const Shape&, const LabelTable&);
+  std::optional<LabeledState> (*find_unknown_label)(ByteSpan, const Shape&,
+                                                    const std::function<bool(Label)>&);
   std::uint64_t (*digest_part)(const Part&, const ReadOptions&);
   std::uint64_t (*read_part_pieces)(const Part&, const ReadOptions&,
                                     const std::function<void(const Piece&)>&);

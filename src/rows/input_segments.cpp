@@ -124,14 +124,14 @@ ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const 
 }
 
 std::optional<LabeledState> find_unknown_label(ByteSpan content, const Shape& shape,
-                                               const LabelTable& table) {
+                                               const std::function<bool(Label)>& is_known) {
   RowSetCodec codec(shape);
   Label known_label = 0;
   for (const Piece& piece : parse_segment({.bytes = content})) {
     const auto& [states, rows, window_count] = codec.decode_piece(piece);
     for (std::size_t row = 0; row < states.size(); ++row) {
       const Label label = rows.labels[row];
-      if (label != 0 && std::exchange(known_label, label) != label && table.find_rules(label).empty())
+      if (label != 0 && std::exchange(known_label, label) != label && !is_known(label))
         return LabeledState{states[row], label};
     }
   }

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "automaton/input_segment.h"
-#include "automaton/label_table.h"
 #include "rows/ids.h"
 
 namespace dfamin::inline DFAMIN_ID_NAMESPACE {
@@ -24,7 +23,8 @@ StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const 
 ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const RowHashKey& key,
                                     DigestFormula formula = DigestFormula::kCurrent);
 
-/// Returns a state of the valid segment `content` whose label is neither 0 nor in `table`.
-std::optional<LabeledState> find_unknown_label(ByteSpan content, const Shape& shape, const LabelTable& table);
+/// Returns a state of the valid segment `content` whose label is not 0, and fails `is_known`.
+std::optional<LabeledState> find_unknown_label(ByteSpan content, const Shape& shape,
+                                               const std::function<bool(Label)>& is_known);
 
 }  // namespace dfamin::inline DFAMIN_ID_NAMESPACE

@@ -2,6 +2,7 @@ dfamin_add_test(api
   SOURCES
     connection_table_test.cpp
     failover_test.cpp
+    job_tables_test.cpp
     mock_cluster.cpp
     node_selector_test.cpp
     status_page_test.cpp

@@ -16,7 +16,7 @@ The node checks the earlier parts when a table arrives, and all parts that came 
 | **record each part's highest label, and let all nodes read the parts that the table does not cover without a gap** | Chosen. A table of consecutive labels needs no read. |
 
 **Cost.** An upload of parts without tables downloads the names and tables of its job, at most 16 MiB. With a sparse table, the parts that came without it are read once at the seal, and
-those that precede it once more. Each node that takes part holds the decoded table. Not timed.
+those that precede it once more. Not timed.
 
 **Test.** `test_label_table_is_checked_against_the_parts_of_other_uploads`, `test_label_table_is_checked_against_the_parts_of_earlier_uploads`, `test_nodes_share_the_check_of_a_sparse_label_table`,
 `test_seal_checks_the_labels_that_no_client_has_checked`.

@@ -7,8 +7,9 @@ import resource
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.job_steps import list_fault_causes
+from support.job_steps import create_job, list_fault_causes
 from support.local_cluster import read_process_bytes, wait_until
+from support.part_files import encode_part, write_parts
 from support.pause_points import JobPause
 from support.small_automata import write_table
 
@@ -64,6 +65,20 @@ def test_smaller_node_gets_a_smaller_share(start_small_cluster, dfamin, tmp_path
     assert status["minimal_state_count"] == expected["minimal_state_count"]
     has_slow_worker = any("slower than the others" in entry["cause"] for entry in status["recoveries"])
     assert sorted(status["workers"]) == [0, 1, 2] or has_slow_worker
+
+
+def test_check_of_a_large_label_table_stays_within_the_limit(start_small_cluster, tmp_path):
+    cluster = start_small_cluster(1, 128)
+    first, second = write_parts(tmp_path, [encode_part(b"DFATABLE", [2, 1], first_state=state, row_count=1)
+                                           for state in (0, 1)])
+    rows = "".join(f"LABEL,{rule_id}\n" for rule_id in range(12))
+    with (tmp_path / "labels.csv").open("w") as table:  # Its gaps make the node read the first part.
+        table.writelines(rows.replace("LABEL", str(2 * index)) for index in range(1, 1_000_001))
+    job = ["labeled", *create_job(cluster, "labeled")]
+    cluster.run("upload", *job, first)
+    cluster.run("upload", *job, second, "--label-table", tmp_path / "labels.csv")
+    cluster.run("submit", *job, "--wait")
+    assert read_process_bytes(cluster.get_process_id(0), "VmHWM") <= 128 * MEBIBYTE
 
 
 def test_accepted_job_with_wide_rows_completes_on_the_least_supported_limit(start_small_cluster, tmp_path):
