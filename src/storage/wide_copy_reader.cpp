@@ -96,9 +96,11 @@ bool WideCopyReader::read_copied_ranges(Session& session, std::uint64_t job_id,
 
 std::optional<SharedBytes> WideCopyReader::load_segment(Session& session, const FragmentId& segment) {
   std::unique_lock load_lock(load_mutex_, std::defer_lock);
+  // ThreadSanitizer of GCC 12 does not intercept pthread_mutex_clocklock, which the steady clock would use.
+  // A step of the system clock delays the next check at most until the mutex is free.
   do {
     session.throw_if_aborted();
-  } while (!load_lock.try_lock_for(kPollInterval));
+  } while (!load_lock.try_lock_until(std::chrono::system_clock::now() + kPollInterval));
   std::unique_lock lock(mutex_);
   const auto cached = std::ranges::find(contents_, segment, &Contents::value_type::first);
   if (cached != contents_.end()) {
