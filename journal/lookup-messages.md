@@ -83,7 +83,7 @@ The second independent generator's `ids`, with 5 million states a node. These ar
 **The target of 5 s on 400 machines was missed.** All of verification took 13.4 s there, and 20.7 s with 0.5.0 on other machines. Two batches raised the peak of a node from 986 to 1,414 MB, and were not kept.
 
 The skew is gone: the nodes that sent most were slow ones, which sent their tasks to thieves. But a tenth of the nodes did so, and each slow rank has eight thieves. So most ranks
-ran one more batch after their own, with all its levels, for a few tasks. Two changes followed, and neither had run on real machines when this was written:
+ran one more batch after their own, with all its levels, for a few tasks. Two changes followed. With both, the sweep took 6.7 s on [another 400 machines](main-job-of-0.6.0.md), and a node computed for 5.6:
 
 | change | evidence |
 | --- | --- |
